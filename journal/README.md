@@ -55,6 +55,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [sheet-control-totals](sheet-control-totals.md) | Why do stated totals, and not guesses, settle a sheet with two readings? |
 | [loading-members](loading-members.md) | What limits the loading of 400,000 members? |
 | [import-review](import-review.md) | How do the other officers see what an import changes? |
+| [files-come-with-counts](files-come-with-counts.md) | Why does every file need its counts, and which guesses did that delete? |
 | [daily-changes](daily-changes.md) | How are a few rows changed without the whole sheet or the whole board? |
 | [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
 | [one-record-date](one-record-date.md) | How does a proposal keep one record date, and which approvals does a cancel end? |

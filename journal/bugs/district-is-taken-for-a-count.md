@@ -6,6 +6,6 @@
 
 **Cause.** The fix of F2335 judged each row alone, and so took any figure that equals the count of the rows above for that count.
 
-**Fix.** None stands. A figure that the next row shared was taken to begin a group, but that let [two equal counts](two-equal-counts-stand.md) stand for election, so it was undone. The refusal says what to delete.
+**Fix.** [The guess is gone, and the file needs its count](../files-come-with-counts.md). Before that: A figure that the next row shared was taken to begin a group, but that let [two equal counts](two-equal-counts-stand.md) stand for election, so it was undone.
 
-**Test.** [`treasury/district_is_taken_for_a_count`](../../tests/regression/cases/treasury/district_is_taken_for_a_count.py), which is expected to fail.
+**Test.** [`treasury/district_is_taken_for_a_count`](../../tests/regression/cases/treasury/district_is_taken_for_a_count.py).

@@ -6,6 +6,6 @@
 
 **Cause.** Each row reads as a sound one, and only a terminal is asked for `--members` and `--total-shares`. With those, all three sheets were refused.
 
-**Fix.** None yet. Demanding the totals from scripts too would end it, and would break every script that omits them.
+**Fix.** [Every sheet needs its totals](../files-come-with-counts.md).
 
-**Test.** [`treasury/sheet_slips_need_totals`](../../tests/regression/cases/treasury/sheet_slips_need_totals.py), which is expected to fail.
+**Test.** [`treasury/sheet_slips_need_totals`](../../tests/regression/cases/treasury/sheet_slips_need_totals.py).

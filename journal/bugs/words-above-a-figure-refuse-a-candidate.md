@@ -12,4 +12,4 @@ With --control each list has a third column or another word.
 
 **Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
 
-**Test.** [`treasury/words_above_a_figure_refuse_a_candidate`](../../tests/regression/cases/treasury/words_above_a_figure_refuse_a_candidate.py), which is expected to fail.
+**Test.** [`treasury/words_above_a_figure_refuse_a_candidate`](../../tests/regression/cases/treasury/words_above_a_figure_refuse_a_candidate.py).

@@ -20,6 +20,7 @@ import {
   parseCoins,
   type Signer,
 } from "../client/index.ts";
+import { missingCounts } from "./counts.ts";
 
 /** Only a broken node takes this long, however loaded the machine is. */
 export const PATIENCE_MS = 120_000;
@@ -126,8 +127,9 @@ export class Devnet {
     }
   }
 
-  /** Runs a command with the devnet's key, and gives what it printed. */
+  /** Runs a command with the devnet's key, and gives what it printed. A file gets its counts. */
   async run(...args: string[]): Promise<Record<string, string>> {
+    args.push(...(await missingCounts(args, (...words) => this.run(...words))));
     const env = { ...process.env, MARROWGATE_API: this.api, MARROWGATE_KEY: this.described.key };
     return JSON.parse(
       (await promisify(execFile)(PROGRAM, ["--json", ...args], { env, maxBuffer: 64 << 20 }))

@@ -17,6 +17,7 @@ macro_rules! eprintln {
     ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
 }
 
+mod ask;
 mod commands;
 mod global;
 mod long_json;

@@ -11,7 +11,6 @@ use futures_util::future::try_join_all;
 use marrowgate_treasury_types::MAX_PIECE_BYTES;
 use marrowgate_types::{Address, Call, Hash, encode};
 
-use self::joiners::Joiners;
 use crate::accounts::{account_number, lacks_address};
 use crate::people::{People, Person, Removal, Written};
 use crate::reader::ATTEMPTS;
@@ -88,46 +87,20 @@ fn hash_of(piece: &Piece) -> Digest {
     Hash::of(&encode(piece)).0
 }
 
-/// The id of a row that holds the count and the sum of the others. It may well look like a member's number.
-fn count_and_sum(wished: &[Wished]) -> Option<&str> {
-    let shares = |row: &Wished| match row.wish {
-        RowWish::Set { shares: Some(shares), .. } => u128::from(shares),
-        _ => 0,
-    };
-    let count = wished.len().checked_sub(1)?.to_string();
-    let row = wished.iter().find(|row| row.id == count)?;
-    (2 * shares(row) == wished.iter().map(shares).sum::<u128>()).then_some(&row.id)
-}
-
-/// Whether a sheet's only row is nothing else. The total of no rows is 0, and a spreadsheet may have
-/// made a date of a member's id, as `02-Jan` is of `1/2`.
-fn is_a_joiners_even_alone(Wished { id, wish, .. }: &Wished) -> bool {
-    let is_too_short_for_a_month = |word: &str| matches!(word.as_bytes(), [_] | [_, _]);
-    let may_be_date = id.contains(char::is_numeric)
-        && !id.chars().all(|it| it.is_ascii_alphanumeric())
-        && !id.split(|it: char| !it.is_alphabetic()).any(is_too_short_for_a_month);
-    !may_be_date && !matches!(wish, RowWish::Set { shares: Some(0), .. })
-}
-
-/// What it takes to make the rows that are `wished` for, or nothing if they are so. They `are_counted` if the
-/// caller checks the plan against a count of members that the importer has stated.
+/// What it takes to make the rows that are `wished` for, or nothing if they are so. A row of totals would join like
+/// any other, so the caller must check the plan against the totals that the importer has stated.
 pub async fn plan_changes(
     reader: &Reader,
     wished: &[Wished],
     replaced: Replaced,
     vouched: Vouched,
-    are_counted: bool,
 ) -> Result<Option<ImportPlan>, Error> {
     let payees = reader.each_payee(&Vec::from_iter(wished.iter().map(|row| &*row.id))).await?;
     let unknown = wished.iter().zip(&payees).filter(|it| *it.1 == Payee::Unknown).map(|it| it.0);
     let joining = HashSet::from_iter(
         unknown.filter(|row| row.is_bare() && !row.removes()).map(|row| &*row.id),
     );
-    let Joiners { respelt, mut unlike } = Joiners::read(reader, &joining).await?;
-    unlike.extend(count_and_sum(wished).filter(|id| joining.contains(id)));
-    if are_counted || matches!(wished, [row] if is_a_joiners_even_alone(row)) {
-        unlike.clear();
-    }
+    let respelt = joiners::respelt(reader, &joining).await?;
     let spellings = other_spellings(reader, wished, respelt).await?;
     let removed = removed_addresses(wished, &payees);
     let ids = wished.iter().map(|row| &row.id).chain(spellings.values().flatten());
@@ -149,7 +122,7 @@ pub async fn plan_changes(
     }
     match ImportPlan::between(&register, &sheet, replaced) {
         Ok(plan) => {
-            check_people(&plan, &register, wished, &spellings, &unlike, vouched)?;
+            check_people(&plan, &register, wished, &spellings, vouched)?;
             check_earlier_ids(&register, wished, &payees)?;
             Ok(Some(plan.within(totals)).filter(|it| it.difference() != Difference::default()))
         }
@@ -273,7 +246,6 @@ fn check_people(
     register: &Register,
     wished: &[Wished],
     spellings: &Spellings<'_>,
-    unlike: &HashSet<&str>,
     vouched: Vouched,
 ) -> Result<(), Error> {
     let (rows, mut bad_rows) = (&plan.review().rows, BadRows::default());
@@ -292,8 +264,6 @@ fn check_people(
         let written = Written { id, is_bare: row.is_bare(), pair: pairs.get(id).copied(), twin };
         if let Person::Doubtful(why) = people.who(&written) {
             bad_rows.add(row.line, Mistake::Unsure(why));
-        } else if unlike.contains(id) {
-            bad_rows.add(row.line, Mistake::UnlikeId(id.into()));
         }
     }
     Ok(bad_rows.check()?)

@@ -151,33 +151,6 @@ impl Dividend {
     }
 }
 
-/// Tells whether a table is one that [`Dividend::write_csv`] wrote: it has those headings, and each
-/// amount is its row's shares at one price. There `5,125.00` is surely two cells.
-pub(crate) struct Recogniser {
-    /// The least and the most that a share can have been paid, in base units, by the rows so far.
-    price: Option<(f64, f64)>,
-}
-
-impl Recogniser {
-    pub(crate) fn new<'a>(headings: impl Iterator<Item = &'a str>) -> Self {
-        Self { price: headings.eq(HEADINGS).then_some((0.0, f64::INFINITY)) }
-    }
-
-    pub(crate) fn add(&mut self, shares: u64, amount: &str) {
-        self.price = self.price.and_then(|(least, most)| {
-            let (units, shares) = (amount.replace('.', "").parse::<u128>().ok()?, shares as f64);
-            // Amounts are rounded down to a base unit.
-            let least = least.max(units as f64 / shares);
-            let most = most.min((units as f64 + 1.0) / shares);
-            (least <= most * (1.0 + 1e-12)).then_some((least, most))
-        });
-    }
-
-    pub(crate) fn is_export(&self) -> bool {
-        self.price.is_some()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -191,7 +191,7 @@ impl RowChanges {
     }
 
     /// How many there are of each kind. No addresses are counted.
-    pub(crate) fn counts(&self) -> Difference {
+    pub fn counts(&self) -> Difference {
         self.0.counts
     }
 }

@@ -1,38 +1,35 @@
 //! Reads the member sheet, or a [`list`] of payments, as CSV or as an .xlsx workbook.
 //!
-//! A sheet is read whole or not at all, and nothing is guessed. A row that cannot be right is a
-//! [`Mistake`]. A row whose bytes have two meanings is a [`Doubt`]. A sheet with doubts loads only if
-//! its importer has [`Stated`] both control totals, and exactly one reading has them.
+//! A file is read whole or not at all, and it comes with its counts, from its owner's own records.
+//! Every row with an id and a figure is data, but for a last one that has the stated total, and for
+//! those that the user skips by their lines. A row that cannot be right is a [`Mistake`].
 //!
-//! A row of totals has no address, and nor has a member who is to get an account. So such a row is a
-//! doubt, unless its id is that of a present member.
+//! A file that does not match its counts is refused, with its [`Suspects`]. Such a guess may word a
+//! refusal, but never decides what loads.
 
 pub mod bank_details;
 pub mod candidates;
 pub mod changes;
-mod doubt;
 mod error;
 mod id;
 pub mod list;
 mod members;
-mod own_totals;
 mod records;
+mod suspects;
 
-use std::fmt;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use self::doubt::{Doubt, Doubts};
 pub(crate) use self::error::BadRows;
 pub use self::error::{BadRow, Mistake, SheetErrors};
 pub(crate) use self::id::stands_for_none;
-use self::members::{Outcome, Reading};
 pub use self::records::Source;
+pub use self::suspects::{Suspect, Suspects};
 pub use crate::table::number::BadNumber;
 use crate::table::{ABSENT, Column};
-pub use crate::table::{Flaw, TableError};
-use crate::{Former, IdSet, Member, Roster, Totals};
+pub use crate::table::{Flaw, LineSpan, TableError};
+use crate::{Former, IdSet, Roster, Totals};
 
 /// The usual headings of the three columns, and others that can only mean the same. A bare "id" or
 /// "number" is not among them, since it is as often the number of the row.
@@ -52,52 +49,17 @@ pub struct Options {
     pub columns: [Option<String>; 3],
     /// The one worksheet of a workbook to read.
     pub worksheet: Option<String>,
-    /// The control totals.
-    pub stated: Stated,
-    /// The ids of the register's present members.
+    /// The rows to leave out.
+    pub skipped: Vec<LineSpan>,
+    /// The control totals, from the importer's own records.
+    pub stated: Totals,
+    /// The ids of the register's present members, which may be such as no joiner could get.
     pub present: Arc<IdSet>,
 }
 
-/// A sheet's control totals, from the importer's own records. Each is checked if it is given.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Stated {
-    /// How many members there are.
-    pub members: Option<u64>,
-    /// The sum of their shares.
-    pub total_shares: Option<u128>,
-}
-
-impl Stated {
-    /// Whether both are given, as they must be to settle a doubt.
-    pub fn is_complete(self) -> bool {
-        self.members.is_some() && self.total_shares.is_some()
-    }
-
-    fn matches(self, found: Totals) -> bool {
-        self.members.is_none_or(|it| it == found.members)
-            && self.total_shares.is_none_or(|it| it == found.shares)
-    }
-}
-
-impl fmt::Display for Stated {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let members = self.members.map(|it| format!("{it} members"));
-        let shares = self.total_shares.map(|it| format!("{it} shares"));
-        f.write_str(&Vec::from_iter(members.into_iter().chain(shares)).join(" with "))
-    }
-}
-
 /// The members of a sheet, in its order. One who has no address has [`UNSTATED`](crate::UNSTATED).
-pub fn read(bytes: &[u8]) -> Result<Vec<Member>, SheetErrors> {
-    read_with(bytes, &Options::default(), &[]).map(|roster| roster.iter().collect())
-}
-
-/// The same, where a row with one of the `retired` addresses is a bad one.
-pub fn read_with(
-    bytes: &[u8],
-    options: &Options,
-    retired: &[Former],
-) -> Result<Roster, SheetErrors> {
+/// A row with one of the `retired` addresses is a bad one.
+pub fn read(bytes: &[u8], options: &Options, retired: &[Former]) -> Result<Roster, SheetErrors> {
     read_table(Source::of(bytes, options.worksheet.as_deref()), options, retired)
 }
 
@@ -115,6 +77,7 @@ fn read_table(
     options: &Options,
     retired: &[Former],
 ) -> Result<Roster, SheetErrors> {
+    let source = source.skipping(&options.skipped);
     let columns = |is_address_optional| {
         std::array::from_fn(|at| {
             let (name, also) = COLUMNS[at];
@@ -128,40 +91,36 @@ fn read_table(
     };
     let mut table = source.open(&columns(true))?;
     let lacks_addresses = table.header.positions[1] == ABSENT;
-    let mut read = |reading| members::read(&mut table, reading, options, retired);
-    let Outcome { members, doubts, own_totals } = read(Reading::FIRST)?;
-    let may_have_them = match &members {
-        Err(SheetErrors::BadRows(rows)) => {
-            rows.iter().any(|it| it.mistake == Mistake::AddressElsewhere)
+    let mut read = |decimal_mark| members::read(&mut table, decimal_mark, options, retired);
+    let first = match read(None) {
+        Err(SheetErrors::BadRows(rows))
+            if lacks_addresses
+                && options.columns[1].is_none()
+                && rows.iter().any(|it| it.mistake == Mistake::AddressElsewhere) =>
+        {
+            // This fails with the headings, and with the option that names one.
+            source.open(&columns(false))?;
+            return Err(SheetErrors::BadRows(rows));
         }
-        _ => false,
+        first => first?,
     };
-    if lacks_addresses && may_have_them && options.columns[1].is_none() {
-        // This fails with the headings, and with the option that names one.
-        source.open(&columns(false))?;
+    // Each other reading has a smaller sum than this one, so none can match as well.
+    let (stated, found) = (options.stated, first.roster.totals());
+    if found == stated {
+        return Ok(first.roster);
     }
-    let stated = options.stated;
-    if !(doubts.is_empty() || stated.is_complete()) {
-        return Err(members.err().unwrap_or(SheetErrors::Doubtful(doubts)));
+    let members::Reading { doubtful_marks, suspects, .. } = first;
+    let mut matching = Vec::new();
+    for mark in doubtful_marks {
+        let other = read(Some(mark)).map(|it| it.roster);
+        matching.extend(other.ok().filter(|it| it.totals() == stated));
     }
-    let has_totals = |members: &Roster| stated.matches(members.totals());
-    let found = members.as_ref().map(Roster::totals).map_err(Clone::clone);
-    // Each other reading has a greater or a smaller sum than this one.
-    if let Some(members) = members.ok().filter(has_totals) {
-        return own_totals.map(|()| members);
-    }
-    let mut chosen = None;
-    for reading in Reading::others_for(&doubts) {
-        let Outcome { members, own_totals, .. } = read(reading)?;
-        if let Some(other) = members.ok().filter(has_totals) {
-            if chosen.as_ref().is_some_and(|(chosen, _)| *chosen != other) {
-                return Err(SheetErrors::Undecided(doubts));
-            }
-            chosen = Some((other, own_totals));
+    let words = |it: Totals| format!("{} members with {} shares", it.members, it.shares);
+    match (matching.pop(), matching.is_empty()) {
+        (Some(only), true) => Ok(only),
+        (Some(_), false) => Err(SheetErrors::UndecidedMark),
+        (None, _) => {
+            Err(SheetErrors::WrongCounts { stated: words(stated), found: words(found), suspects })
         }
-    }
-    match chosen {
-        Some((members, own_totals)) => own_totals.map(|()| members),
-        None => Err(SheetErrors::WrongTotals { stated, found: found?, doubts }),
     }
 }

@@ -9,6 +9,7 @@ mod header;
 pub(crate) mod number;
 mod row;
 pub(crate) mod shape;
+mod span;
 mod text;
 mod workbook;
 
@@ -22,6 +23,7 @@ pub(crate) use self::error::quoted;
 pub(crate) use self::header::{ABSENT, Column, Header};
 pub use self::row::Flaw;
 pub(crate) use self::row::Row;
+pub use self::span::LineSpan;
 pub use self::text::escape;
 pub(crate) use self::text::{DELIMITERS, unescape};
 use self::workbook::Workbook;
@@ -54,9 +56,18 @@ fn rows_of(mut file: &File, delimiter: u8) -> impl Iterator<Item = Result<Row, T
     rows.map(|row| row.map_err(|error| TableError::Interrupted(error.to_string())))
 }
 
+fn is_kept(row: &Row, skipped: &[LineSpan]) -> bool {
+    !skipped.iter().any(|span| span.contains(row.line))
+}
+
+fn kept(rows: impl IntoIterator<Item = Row>, skipped: &[LineSpan]) -> Vec<Row> {
+    rows.into_iter().filter(|row| is_kept(row, skipped)).collect()
+}
+
 /// A file in which a row names each of `N` columns.
 pub(crate) struct Table<'a, const N: usize> {
     source: Source<'a>,
+    skipped: &'a [LineSpan],
     pub(crate) header: Header<N>,
 }
 
@@ -68,42 +79,46 @@ enum Source<'a> {
 
 impl<'a, const N: usize> Table<'a, N> {
     /// Finds the header. Unless a `worksheet` is named, only one visible worksheet may have it.
+    /// The rows that begin on the `skipped` lines are as good as blank.
     pub(crate) fn open(
         bytes: &'a [u8],
         columns: &[Column<'_>; N],
         worksheet: Option<&str>,
+        skipped: &'a [LineSpan],
     ) -> Result<Self, TableError> {
         if !WORKBOOKS.iter().any(|it| bytes.starts_with(it)) {
             let text = text::decode(bytes);
-            let top = |delimiter| text::rows(&text, delimiter).take(MAX_TITLE_ROWS).collect();
+            let top = |delimiter| kept(text::rows(&text, delimiter).take(MAX_TITLE_ROWS), skipped);
             let tops = DELIMITERS.map(|delimiter| (delimiter, top(delimiter)));
             let (delimiter, header) = Header::find_in_text(&tops, columns)?;
-            return Ok(Self { source: Source::Text { text, delimiter }, header });
+            return Ok(Self { source: Source::Text { text, delimiter }, skipped, header });
         }
         let (mut workbook, mut tops) = (Box::new(Workbook::open(bytes)?), Vec::new());
         for name in workbook.candidates(worksheet)? {
             let mut top = Vec::new();
             workbook.visit_values(&name, MAX_TITLE_ROWS, |row| top.push(row))?;
-            tops.push((name, top));
+            tops.push((name, kept(top, skipped)));
         }
         let [(name, header)] =
             Header::find_in_each(&tops, columns)?.try_into().map_err(|all: Vec<_>| {
                 TableError::SeveralWorksheets(all.into_iter().map(|(name, _)| name).collect())
             })?;
-        Ok(Self { source: Source::Worksheet { workbook, name }, header })
+        Ok(Self { source: Source::Worksheet { workbook, name }, skipped, header })
     }
 
     /// The same for a file that [`is_long_text`], which is never in memory as a whole.
-    pub(crate) fn stream(file: &'a File, columns: &[Column<'_>; N]) -> Result<Self, TableError> {
+    pub(crate) fn stream(
+        file: &'a File,
+        columns: &[Column<'_>; N],
+        skipped: &'a [LineSpan],
+    ) -> Result<Self, TableError> {
         let mut tops = Vec::new();
         for delimiter in DELIMITERS {
-            tops.push((
-                delimiter,
-                rows_of(file, delimiter).take(MAX_TITLE_ROWS).collect::<Result<_, _>>()?,
-            ));
+            let top: Result<Vec<_>, _> = rows_of(file, delimiter).take(MAX_TITLE_ROWS).collect();
+            tops.push((delimiter, kept(top?, skipped)));
         }
         let (delimiter, header) = Header::find_in_text(&tops, columns)?;
-        Ok(Self { source: Source::Stream { file, delimiter }, header })
+        Ok(Self { source: Source::Stream { file, delimiter }, skipped, header })
     }
 
     /// What parts the cells, in a CSV file.
@@ -118,6 +133,11 @@ impl<'a, const N: usize> Table<'a, N> {
 
     /// Hands each row that is not blank to `visit`, the titles and the header too.
     pub(crate) fn visit_rows(&mut self, mut visit: impl FnMut(Row)) -> Result<(), TableError> {
+        let mut visit = |row: Row| {
+            if is_kept(&row, self.skipped) {
+                visit(row);
+            }
+        };
         match &mut self.source {
             Source::Text { text, delimiter } => text::rows(text, *delimiter).for_each(visit),
             Source::Stream { file, delimiter } => {

@@ -1,34 +1,39 @@
-//! What stands above the heading of the candidates is never left out in silence.
+//! A file of candidates gives just as many names as were stated, or a message with the cause.
 
 use marrowgate_treasury::sheet::{Source, candidates};
 
-/// The titles that were skipped, or the refusal.
-fn titles(above: &str) -> Result<Vec<String>, String> {
-    let (text, mut titles) = (format!("{above}candidate,region\nAda,North\nBen,\n"), Vec::new());
-    let source = Source::of(text.as_bytes(), None);
-    let names = candidates::read(source, None, |title| titles.push(title.to_owned()));
-    assert_eq!(names.map_err(|it| it.to_string())?, ["Ada", "Ben"]);
-    Ok(titles)
+fn read_skipping(text: &str, stated: usize, lines: &[&str]) -> Result<Vec<String>, String> {
+    let skipped = Vec::from_iter(lines.iter().map(|it| it.parse().unwrap()));
+    let source = Source::of(text.as_bytes(), None).skipping(&skipped);
+    candidates::read(source, None, stated).map_err(|it| it.to_string())
 }
 
+fn read(text: &str, stated: usize) -> Result<Vec<String>, String> {
+    read_skipping(text, stated, &[])
+}
+
+const TWO: &str = "candidate,region\nAda,North\nBen,\n";
+
 #[test]
-fn a_title_that_a_blank_row_sets_apart_is_named_and_skipped() {
-    assert_eq!(titles("Election 2027,\nThe board\n,\n").unwrap(), ["Election 2027", "The board"]);
-    assert_eq!(titles("# Exported: today\n").unwrap(), ["# Exported: today"]);
-    assert_eq!(titles("sep=,\n"), Ok(Vec::new()));
+fn a_title_that_a_blank_row_sets_apart_is_skipped_unless_the_count_misses_it() {
+    for above in ["Election 2027,\nThe board\n,\n", "# Exported: today\n", "sep=,\n"] {
+        assert_eq!(read(&format!("{above}{TWO}"), 2).unwrap(), ["Ada", "Ben"]);
+    }
+    let refusal = read(&format!("Abe\n\n{TWO}"), 3).unwrap_err();
+    assert!(refusal.contains("line 1: this row is not counted, because it stands above"));
 }
 
 #[test]
 fn any_other_row_above_the_heading_may_be_a_candidate() {
     for above in ["Abe\n", "Election\n\nAbe\n", "Abe,South\n\n", "\"Abe\nLincoln\"\n"] {
-        assert!(titles(above).unwrap_err().contains("stands above the header"), "{above}");
+        let refusal = read(&format!("{above}{TWO}"), 2).unwrap_err();
+        assert!(refusal.contains("stands above the header"), "{above}");
     }
 }
 
 #[test]
 fn a_space_that_does_not_break_is_a_space() {
-    let source = Source::of("candidate\nAda\u{a0}Obi\n".as_bytes(), None);
-    assert_eq!(candidates::read(source, None, |_| ()).unwrap(), ["Ada Obi"]);
+    assert_eq!(read("candidate\nAda\u{a0}Obi\n", 1).unwrap(), ["Ada Obi"]);
 }
 
 #[test]
@@ -36,20 +41,26 @@ fn a_file_that_is_read_in_parts_gives_the_same_names() {
     let names = Vec::from_iter((0..2_000).map(|at| format!("{at:060}")));
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, format!("Election\r\n\r\ncandidate\r\n{}", names.join("\r\n"))).unwrap();
-    let read =
-        Source::with_file(file.path(), None, |source| candidates::read(source, None, |_| ()));
+    let read = Source::with_file(file.path(), None, |source| candidates::read(source, None, 2_000));
     assert_eq!(read.unwrap().unwrap(), names);
 }
 
 #[test]
-fn a_note_or_a_count_below_the_names_never_stands() {
-    let read = |text: &str| candidates::read(Source::of(text.as_bytes(), None), None, |_| ());
-    for below in [",\nAs of 1 March,", "2,", "0,0", "* sitting member,", "Printed:,today"] {
-        let refusal = read(&format!("candidate,town\nAda,Leeds\nBen,York\n{below}\n")).unwrap_err();
-        assert!(refusal.to_string().contains("may be a note or a count"), "{below}");
-    }
-    for text in ["candidate\n\nAda\n\nBen\n", "candidate,town\nAda,Leeds\n,\nBen,York\n"] {
-        assert_eq!(read(text).unwrap(), ["Ada", "Ben"]);
+fn a_note_or_a_count_below_the_names_is_named_and_can_be_skipped() {
+    for below in [
+        ",\nAs of 1 March,",
+        "2,",
+        "0,0",
+        "* sitting member,",
+        "Printed:,today",
+        "Standing,2",
+        "Subject to approval,",
+        ",\nNominations,2\nVacancies,2",
+    ] {
+        let text = format!("{TWO}{below}\n");
+        let last = format!("line {}: ", text.lines().count());
+        assert!(read(&text, 2).unwrap_err().contains(&last), "{below}");
+        assert_eq!(read_skipping(&text, 2, &["4-6"]).unwrap(), ["Ada", "Ben"]);
     }
 }
 
@@ -60,31 +71,34 @@ fn only_the_names_stand_whatever_the_title_and_the_other_headings() {
         "#|Name\n1|Ada\n2|Ben\n",
         "Candidates\n\nName\nAda\nBen\n",
         "Candidates;\n;\nBranch;Name\nNorth;Ada\nSouth;Ben\n",
+        "candidate\n\nAda\n\nBen\n",
+        "candidate,town\n---,---\nAda,Leeds\n,\nBen,York\n,2\n",
     ] {
-        let names = candidates::read(Source::of(text.as_bytes(), None), None, |_| ());
-        assert_eq!(names.unwrap(), ["Ada", "Ben"], "{text}");
+        assert_eq!(read(text, 2).unwrap(), ["Ada", "Ben"], "{text}");
     }
 }
 
 #[test]
-fn a_count_or_a_second_header_is_told_from_a_district_or_a_status() {
-    let read = |text: &str| candidates::read(Source::of(text.as_bytes(), None), None, |_| ());
-    for (text, cause) in [
-        ("name,town\nAda,Leeds\nBen,York\nStanding,2\n", "may be a count"),
-        ("name,town\nAda,Leeds\nBen,York\n,\nSeats,1\n", "may be a count"),
-        ("name,number\nAda,17\nBen,40\n,\nNominations,2\nVacancies,2\n", "may be a count"),
-        ("name,district\nAda,1\nBen,1\n,\nStanding,2\nSeats,1\n", "may be a count"),
-        ("Candidates,2027\n,\nName,Town\nAda,Leeds\n", "may be the header"),
-        ("Candidates,\nAGM,\n,\nTown,Name\nLeeds,Ada\n", "may be the header"),
+fn a_title_that_reads_like_the_header_is_named_and_can_be_skipped() {
+    for (text, title) in [
+        ("Candidates,2027\n,\nName,Town\nAda,Leeds\n", "1"),
+        ("Candidates,\nAGM,\n,\nTown,Name\nLeeds,Ada\n", "1-2"),
     ] {
-        assert!(read(text).unwrap_err().to_string().contains(cause), "{text}");
+        assert!(read(text, 1).unwrap_err().contains("may be the header"), "{text}");
+        assert_eq!(read_skipping(text, 1, &[title]).unwrap(), ["Ada"]);
     }
+}
+
+#[test]
+fn no_other_column_and_no_blank_row_refuses_a_candidate() {
     for text in [
         "district,name\n1,Ada\n1,Ben\n,\n2,Cy\n3,Di\n",
-        "name,terms\nAda,\nBen,1\nCy,2\nDi,3\n",
-        "name,status\nAda,Sitting\nBen,Sitting\n,\nCy,Candidate\nDi,Candidate\n",
+        "name,district\nAda,1\nBen,1\n,\nCy,2\nDi,2\n",
+        "name,ward\nAda,At large\nBen,At large\n,\nCy,1\nDi,1\n",
+        "name,terms\nAda,new\nBen,1\nCy,2\nDi,3\n",
+        "name,status\nAda,Sitting\nBen,Sitting\n,\nCy,Candidate\nDi,Sitting\n",
         "name\nAda\nBen\nname\nCy\nDi\n",
     ] {
-        assert_eq!(read(text).unwrap(), ["Ada", "Ben", "Cy", "Di"], "{text}");
+        assert_eq!(read(text, 4).unwrap(), ["Ada", "Ben", "Cy", "Di"], "{text}");
     }
 }

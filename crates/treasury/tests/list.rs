@@ -113,6 +113,10 @@ fn the_stated_totals_settle_a_mark_and_a_member_called_total() {
     assert_eq!(total("member;amount\na;1.200\n", stated(1, 120_000)), Ok(120_000));
     assert_eq!(total("member,amount\na,1\nTotal,1\n", stated(1, 100)), Ok(100));
     assert_eq!(total("member,amount\na,1\nTotal,1\n", stated(2, 200)), Ok(200));
+    let grouped = "member,amount\n1,1\n2,2\nSubtotal,3\n3,4\nTotal,7\n";
+    assert!(refusal(grouped, &stated(3, 700)).ends_with("add --skip-rows 4"));
+    let skipping = ListOptions { skipped: vec!["4".parse().unwrap()], ..stated(3, 700) };
+    assert_eq!(total(grouped, skipping), Ok(700));
     let undecided = total("member;amount\na;1,200\nb;1.200\n", stated(2, 120_120));
     assert_eq!(undecided, Err(SheetErrors::UndecidedMark));
 }
@@ -135,9 +139,9 @@ fn each_mistake_is_named_with_its_line() {
         ("b,5,0,\"two\nlines\"", "line 3: the note must be one line"),
         (
             "b,5,0,\nc,,0,",
-            "you stated 2 rows with a total of 9.00, but the list has 2 rows with a total of 6.00",
+            "you stated 2 rows with a total of 9.00, but the file has 2 rows with a total of 6.00",
         ),
-        ("b,5,0,\nc,,0,", "lack a member or an amount, or are totals: 4"),
+        ("b,5,0,\nc,,0,", "line 4: this row is not counted, because it has no amount"),
     ] {
         let refusal = refusal(&format!("{header}{row}\n"), &stated(2, 900));
         assert!(refusal.contains(words), "{refusal}");

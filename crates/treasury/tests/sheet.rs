@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Cursor, Write};
 
 use marrowgate_treasury::sheet::{
-    BadNumber, BadRow, Doubt, Flaw, Mistake, Options, SheetErrors, Stated, TableError, read,
+    BadNumber, BadRow, Flaw, Mistake, Options, SheetErrors, Suspect, TableError,
 };
 use marrowgate_treasury::{Dividend, Member, Row, Totals, UNSTATED, check_name, share_of};
 use marrowgate_types::{Address, Amount, ParseAddressError};
@@ -26,6 +26,28 @@ fn clean() -> Vec<Member> {
     ]
 }
 
+fn stating(members: u64, shares: u128) -> Options {
+    Options { stated: Totals { members, shares }, ..Options::default() }
+}
+
+/// The options with the true totals of these `members`.
+fn counting(members: &[Member]) -> Options {
+    stating(members.len() as u64, members.iter().map(|it| u128::from(it.shares)).sum())
+}
+
+fn read_with(bytes: &[u8], options: &Options) -> Result<Vec<Member>, SheetErrors> {
+    marrowgate_treasury::sheet::read(bytes, options, &[]).map(|it| it.iter().collect())
+}
+
+/// Reads a sheet that should be the [`clean`] one.
+fn read(bytes: &[u8]) -> Result<Vec<Member>, SheetErrors> {
+    read_with(bytes, &counting(&clean()))
+}
+
+fn read_stating(bytes: &[u8], members: u64, shares: u128) -> Result<Vec<Member>, SheetErrors> {
+    read_with(bytes, &stating(members, shares))
+}
+
 fn mistakes(bytes: &[u8]) -> Vec<(usize, Mistake)> {
     match read(bytes) {
         Err(SheetErrors::BadRows(rows)) => {
@@ -35,16 +57,11 @@ fn mistakes(bytes: &[u8]) -> Vec<(usize, Mistake)> {
     }
 }
 
-fn doubts(bytes: &[u8]) -> Vec<(usize, Doubt)> {
-    match read(bytes) {
-        Err(SheetErrors::Doubtful(doubts)) => doubts.iter().cloned().collect(),
-        other => panic!("expected doubts, got {other:?}"),
+fn suspects(bytes: &[u8], members: u64, shares: u128) -> Vec<(usize, Suspect)> {
+    match read_stating(bytes, members, shares) {
+        Err(SheetErrors::WrongCounts { suspects, .. }) => suspects.iter().cloned().collect(),
+        other => panic!("expected wrong counts, got {other:?}"),
     }
-}
-
-fn read_stating(bytes: &[u8], members: u64, shares: u128) -> Result<Vec<Member>, SheetErrors> {
-    let stated = Stated { members: Some(members), total_shares: Some(shares) };
-    read_with(bytes, &Options { stated, ..Options::default() }, &[])
 }
 
 /// The shares that are loaded with these totals.
@@ -53,12 +70,31 @@ fn shares_stating(template: &str, members: u64, shares: u128) -> Option<Vec<u64>
     Some(members.iter().map(|member| member.shares).collect())
 }
 
-fn read_with(
-    bytes: &[u8],
-    options: &Options,
-    retired: &[marrowgate_treasury::Former],
-) -> Result<Vec<Member>, SheetErrors> {
-    marrowgate_treasury::sheet::read_with(bytes, options, retired).map(|it| it.iter().collect())
+/// The lines that the refusal names, given the totals of the shares that are `meant`. None if just those load.
+#[track_caller]
+fn blamed(template: &str, meant: &[u64]) -> Option<Vec<usize>> {
+    let sum = meant.iter().sum::<u64>().into();
+    let lines = match read_stating(sheet(template).as_bytes(), meant.len() as u64, sum) {
+        Ok(members) => {
+            assert_eq!(Vec::from_iter(members.iter().map(|it| it.shares)), meant, "{template}");
+            return None;
+        }
+        Err(SheetErrors::BadRows(rows)) => BTreeSet::from_iter(rows.iter().map(|it| it.line)),
+        Err(SheetErrors::WrongCounts { suspects, .. }) => suspects.iter().map(|it| it.0).collect(),
+        Err(other) => panic!("{other}"),
+    };
+    Some(Vec::from_iter(lines))
+}
+
+/// The members that load once the lines are skipped that the refusal advises.
+fn read_as_advised(bytes: &[u8], options: &Options) -> Result<Vec<Member>, SheetErrors> {
+    let refusal = read_with(bytes, options).unwrap_err().to_string();
+    let (_, lines) = refusal.split_once("add --skip-rows ").unwrap_or_else(|| panic!("{refusal}"));
+    read_with(bytes, &skipping(lines, options))
+}
+
+fn skipping(lines: &str, options: &Options) -> Options {
+    Options { skipped: lines.split(',').map(|it| it.parse().unwrap()).collect(), ..options.clone() }
 }
 
 #[test]
@@ -89,9 +125,9 @@ fn every_way_of_saving_a_sheet_gives_the_same_members() {
 fn a_legacy_encoding_matters_only_in_an_id() {
     let latin1 = |template: &str| sheet(template).chars().map(|c| c as u8).collect::<Vec<u8>>();
     let names = latin1("member,name,address,shares\n007,Zo\u{eb},@1,12\n");
-    assert_eq!(read(&names).unwrap(), clean()[..1]);
+    assert_eq!(read_stating(&names, 1, 12).unwrap(), clean()[..1]);
     let grouped = latin1("member;address;shares\n007;@1;1\u{a0}200\n");
-    assert_eq!(read(&grouped).unwrap()[0].shares, 1_200);
+    assert_eq!(read_stating(&grouped, 1, 1_200).unwrap()[0].shares, 1_200);
     for cell in ["1\u{96}100", "3\u{d7}100", "1\u{bd}200"] {
         let sheet = latin1(&format!("member,address,shares\n007,@1,{cell}\n"));
         assert!(matches!(mistakes(&sheet)[..], [(2, Mistake::Shares(_, BadNumber::NotANumber))]));
@@ -116,12 +152,12 @@ fn every_bad_row_is_named_with_its_line() {
     assert_eq!(mistakes(text.as_bytes()), expected);
     let text = sheet("member,address,shares\nd,@1,1,234\ne,,10\nf,@3,1,x\ng\n");
     let expected = [
-        (2, Doubt::SplitNumber("1,234".into())),
-        (3, Doubt::NoAddress),
-        (4, Doubt::ExtraCells(',')),
-        (5, Doubt::MayBeTotal),
+        (2, Suspect::SplitNumber("1,234".into())),
+        (5, Suspect::Lacks("shares")),
+        (4, Suspect::OtherLength(',')),
+        (3, Suspect::Counted("e".into())),
     ];
-    assert_eq!(doubts(text.as_bytes()), expected);
+    assert_eq!(suspects(text.as_bytes(), 4, 1_250), expected);
 }
 
 #[test]
@@ -142,11 +178,12 @@ fn a_number_with_a_doubtful_meaning_is_never_guessed() {
 }
 
 #[test]
-fn a_comma_does_not_group_in_a_column_that_groups_by_spaces_or_apostrophes() {
+fn a_fraction_beside_thousands_that_spaces_group_never_loads() {
     for grouped in ["1 200", "1\u{a0}200", "1\u{202f}200", "1'200", "1\u{2019}200"] {
         let text = sheet(&format!("member;address;shares\na;@1;{grouped}\nb;@2;35\nc;@3;12,500\n"));
-        let ambiguous = Doubt::Mark { cell: "12,500".into(), mark: ',' };
-        assert_eq!(doubts(text.as_bytes()), [(4, ambiguous)], "{grouped}");
+        for sum in [1_247, 1_248] {
+            assert_eq!(suspects(text.as_bytes(), 3, sum), [(4, Suspect::Mark("12,500".into()))]);
+        }
     }
 }
 
@@ -162,51 +199,53 @@ fn an_open_quote_cannot_hide_members() {
         "a,\"Al,,1\nb,Bo\",@2,2\n",
     ] {
         let text = format!("member,name,address,shares\n{rows}");
-        assert_eq!(shares_of(&text), Err(vec![2]), "{text}");
-        assert_eq!(shares_stating(&text, 2, 3), None, "{text}");
+        assert_eq!(blamed(&text, &[1, 2]), Some(vec![2]), "{text}");
     }
     let note = "member,note,address,shares\na,\"Moved from\n@2\",@1,1\n";
     assert_eq!(shares_stating(note, 1, 1), Some(vec![1]));
     let postal = "member,post,address,shares\na,\"1 Mill Lane,\nLeeds, Yorks,\nUK\",@1,1\n";
-    assert_eq!(shares_of(postal), Ok(vec![1]));
+    assert_eq!(blamed(postal, &[1]), None);
 }
 
 #[test]
 fn ditto_marks_are_refused_and_cells_that_only_look_like_them_are_read() {
     for (cells, expected) in [
-        ("\",\",x,10,2028", Err(vec![3])),
-        ("\",Leeds,\",10,2028", Err(vec![3])),
-        ("\", Leeds\",y,z,10,2028", Ok(vec![50, 10])),
-        ("x,y,z,10,\", Leeds,\"", Ok(vec![50, 10])),
-        ("\"\n12 High St, Leeds\n\",y,z,10,2028", Ok(vec![50, 10])),
-        ("x,y,z,10,\"\n12 High St, Leeds\n\"", Ok(vec![50, 10])),
+        ("\",\",x,10,2028", Some(vec![3])),
+        ("\",Leeds,\",10,2028", Some(vec![3])),
+        ("\", Leeds\",y,z,10,2028", None),
+        ("x,y,z,10,\", Leeds,\"", None),
+        ("\"\n12 High St, Leeds\n\",y,z,10,2028", None),
+        ("x,y,z,10,\"\n12 High St, Leeds\n\"", None),
     ] {
         let text = format!("member,address,a,b,c,shares,last\n1,@1,x,y,z,50,\n2,@2,{cells}\n");
-        assert_eq!(shares_of(&text), expected, "{text}");
-        assert_eq!(shares_of(&text.replace(',', ";")), expected, "{text}");
+        assert_eq!(blamed(&text, &[50, 10]), expected, "{text}");
+        assert_eq!(blamed(&text.replace(',', ";"), &[50, 10]), expected, "{text}");
     }
 }
 
 #[test]
 fn a_delimiter_in_a_name_cannot_move_another_number_into_the_shares() {
     for (cells, expected) in [
-        (["Al,2019,50,", "Smith, Bo,2021,10,", "Cy,2020,40,chair"], Err(vec![2, 3, 4])),
-        (["Al,2019,50", "Smith, Bo,2021,10", "Cy,2020,40,chair"], Err(vec![2, 3, 4])),
-        (["Li, Al,2019,50,", "Smith, Bo,2021,10,", "Wu, Cy,2020,40,"], Err(vec![2, 3, 4])),
-        (["Al,2019,50,", "Bo,2021,10,", "Cy,2020,40,chair"], Ok(vec![50, 10, 40])),
-        (["Al,May,50,,", "Bo,May,10,,", "Cy,June,40,chair,"], Ok(vec![50, 10, 40])),
-        (["Al,May,50", "Bo,May,10", "Cy,June,40,chair"], Ok(vec![50, 10, 40])),
-        (["Al,2019,50,", "2021,10,7", "Cy,2020,40,chair"], Err(vec![2, 3, 4])),
+        (["Al,2019,50,", "Smith, Bo,2021,10,", "Cy,2020,40,chair"], Some(vec![3])),
+        (["Al,2019,50", "Smith, Bo,2021,10", "Cy,2020,40,chair"], Some(vec![2])),
+        (["Li, Al,2019,50,", "Smith, Bo,2021,10,", "Wu, Cy,2020,40,"], Some(vec![2, 3, 4])),
+        (["Al,2019,50,", "Bo,2021,10,", "Cy,2020,40,chair"], None),
+        (["Al,May,50,,", "Bo,May,10,,", "Cy,June,40,chair,"], None),
+        (["Al,May,50", "Bo,May,10", "Cy,June,40,chair"], None),
+        (["Al,2019,50,", "2021,10,7", "Cy,2020,40,chair"], Some(vec![3])),
     ] {
         let [a, b, c] = cells;
         let text =
             format!("member,address,name,joined,shares,notes\na,@1,{a}\nb,@2,{b}\nc,@3,{c}\n");
-        assert_eq!(shares_of(&text), expected, "{text}");
-        assert_eq!(shares_of(&text.replace(',', ";")), expected, "{text}");
+        assert_eq!(blamed(&text, &[50, 10, 40]), expected, "{text}");
+        assert_eq!(blamed(&text.replace(',', ";"), &[50, 10, 40]), expected, "{text}");
     }
     let ragged = "member,address,joined,shares,notes\na,@1,2019,50\nb,@2,2020,40,chair\n";
     assert_eq!(shares_stating(ragged, 2, 90), Some(vec![50, 40]));
-    assert_eq!(shares_of("address,shares,name,member,notes\n@1,5,Smith, Bo,7,\n"), Err(vec![2]));
+    assert_eq!(
+        blamed("address,shares,name,member,notes\n@1,5,Smith, Bo,7,\n", &[5]),
+        Some(vec![2])
+    );
 }
 
 #[test]
@@ -214,9 +253,8 @@ fn of_two_headings_for_one_column_only_the_user_chooses() {
     let text = sheet("Member,Wallet,Shares,Shares held\n007,@1,500,12\n");
     let repeated = TableError::RepeatedColumn { line: 1, column: "shares" };
     assert_eq!(read(text.as_bytes()), Err(repeated.into()));
-    let options =
-        Options { columns: [None, None, Some("shares held".into())], ..Options::default() };
-    assert_eq!(read_with(text.as_bytes(), &options, &[]).unwrap(), clean()[..1]);
+    let options = Options { columns: [None, None, Some("shares held".into())], ..stating(1, 12) };
+    assert_eq!(read_with(text.as_bytes(), &options).unwrap(), clean()[..1]);
 }
 
 #[test]
@@ -225,7 +263,7 @@ fn a_rounded_id_is_refused_however_it_is_spelt() {
         let text = sheet(&format!("member;address;shares\n{id};@1;2\n"));
         assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::IdRounded(id.into()))]);
     }
-    assert_eq!(shares_of("member,address,shares\n12E4,@1,2\n"), Ok(vec![2]));
+    assert_eq!(blamed("member,address,shares\n12E4,@1,2\n", &[2]), None);
 }
 
 #[test]
@@ -234,7 +272,7 @@ fn an_id_loses_only_what_a_format_for_numbers_has_surely_added() {
         [("1.005E+03", "1005"), ("1\u{a0}005", "1005"), ("1 005", "1 005"), ("1.005", "1.005")]
     {
         let text = sheet(&format!("member;address;shares\n{cell};@1;2\n"));
-        assert_eq!(read(text.as_bytes()).unwrap()[0].id, id);
+        assert_eq!(read_stating(text.as_bytes(), 1, 2).unwrap()[0].id, id);
     }
 }
 
@@ -249,36 +287,23 @@ fn a_file_that_is_no_member_sheet_is_refused_with_the_cause() {
     assert_eq!(read(b"member,address,shares,Shares\n"), Err(repeated.into()));
 }
 
-fn shares_of(template: &str) -> Result<Vec<u64>, Vec<usize>> {
-    match read(sheet(template).as_bytes()) {
-        Ok(members) => Ok(members.iter().map(|member| member.shares).collect()),
-        Err(SheetErrors::Doubtful(doubts)) => {
-            Err(Vec::from_iter(BTreeSet::from_iter(doubts.iter().map(|doubt| doubt.0))))
-        }
-        Err(_) => {
-            let lines = mistakes(sheet(template).as_bytes()).into_iter().map(|bad| bad.0);
-            Err(Vec::from_iter(BTreeSet::from_iter(lines)))
-        }
-    }
-}
-
 #[test]
-fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
-    for (cells, expected) in [
-        (["1,200", "35", "2,534"], Err(vec![2, 4])),
-        (["1.234", "1.234.567", "5"], Ok(vec![1_234, 1_234_567, 5])),
-        (["1,234", "1,000.00", "5"], Ok(vec![1_234, 1_000, 5])),
-        (["1,000", "35,000", "2,000"], Err(vec![2, 3, 4])),
-        (["1,200", "1,234,567", "2500"], Err(vec![2])),
-        (["1.234", "35", "2"], Err(vec![2])),
-        (["1,200", "35", "2500"], Err(vec![2])),
-        (["1,200", "35", "2,00"], Err(vec![2])),
-        (["1,200", "35", "2.500"], Err(vec![2, 4])),
+fn a_column_with_marks_loads_as_its_total_says() {
+    for (cells, meant) in [
+        (["1,200", "35", "2,534"], [1_200, 35, 2_534]),
+        (["1.234", "1.234.567", "5"], [1_234, 1_234_567, 5]),
+        (["1,234", "1,000.00", "5"], [1_234, 1_000, 5]),
+        (["1,000", "35,000", "2,000"], [1_000, 35_000, 2_000]),
+        (["1,000", "35,000", "2,000"], [1, 35, 2]),
+        (["1,200", "1,234,567", "2500"], [1_200, 1_234_567, 2_500]),
+        (["1,000", "35", "2,00"], [1, 35, 2]),
+        (["1,000", "35", "2.500"], [1, 35, 2_500]),
     ] {
         let [a, b, c] = cells;
         let text = format!("member|address|shares\na|@1|\"{a}\"\nb|@2|\"{b}\"\nc|@3|\"{c}\"\n");
-        for delimiter in [",", ";", "\t"] {
-            assert_eq!(shares_of(&text.replace('|', delimiter)), expected, "{cells:?} {delimiter}");
+        for text in [",", ";", "\t"].map(|delimiter| text.replace('|', delimiter)) {
+            assert_eq!(blamed(&text, &meant), None, "{text}");
+            assert!(blamed(&text, &meant.map(|it| it + 1)).is_some_and(|it| it.contains(&2)));
         }
     }
 }
@@ -292,7 +317,6 @@ fn only_the_stated_totals_tell_a_decimal_mark_from_one_that_groups() {
                 text.replace('_', mark).replace('|', delimiter)
             };
             let (whole, fraction) = (with("12_000"), with("12_500"));
-            assert_eq!([shares_of(&whole), shares_of(&fraction)], [Err(vec![2]), Err(vec![2])]);
             assert_eq!(shares_stating(&whole, 2, 22), Some(vec![12, 10]));
             assert_eq!(shares_stating(&whole, 2, 12_010), Some(vec![12_000, 10]));
             assert_eq!(shares_stating(&whole, 3, 22), None);
@@ -301,11 +325,11 @@ fn only_the_stated_totals_tell_a_decimal_mark_from_one_that_groups() {
         }
     }
     let either = sheet("member;address;shares\na;@1;1,000\nb;@2;1.000\n");
-    assert!(matches!(read_stating(either.as_bytes(), 2, 1_001), Err(SheetErrors::Undecided(_))));
+    assert_eq!(read_stating(either.as_bytes(), 2, 1_001), Err(SheetErrors::UndecidedMark));
 }
 
 #[test]
-fn a_number_that_its_comma_may_have_cut_in_two_loads_only_as_the_totals_say() {
+fn a_number_that_its_comma_may_have_cut_in_two_is_named_and_never_joined() {
     for (headings, cells, lines, meant) in [
         ("shares,joined", ["1,200", "35", "2,500"], vec![2, 4], [1_200, 35, 2_500]),
         ("shares,joined", ["1,200", "35,2019", "7"], vec![2], [1_200, 35, 7]),
@@ -327,40 +351,28 @@ fn a_number_that_its_comma_may_have_cut_in_two_loads_only_as_the_totals_say() {
     ] {
         let [a, b, c] = cells;
         let text = format!("member,address,{headings}\na,@1,{a}\nb,@2,{b}\nc,@3,{c}\n");
-        assert_eq!(shares_of(&text), Err(lines), "{text}");
-        let sum = meant.iter().sum::<u64>().into();
-        assert_eq!(shares_stating(&text, 3, sum), Some(meant.into()), "{text}");
-        assert_eq!(shares_stating(&text, 3, sum + 1), None, "{text}");
+        let is_cut = meant.iter().any(|&it| it >= 1_000);
+        assert_eq!(blamed(&text, &meant).is_some(), is_cut, "{text}");
+        let named = suspects(sheet(&text).as_bytes(), 3, 9).into_iter();
+        let named = named.filter(|it| matches!(it.1, Suspect::SplitNumber(_)));
+        assert_eq!(Vec::from_iter(named.map(|it| it.0)), lines, "{text}");
     }
     for beside in ["\"200\"", "125.37", "2019", "50"] {
         let text = format!("member,address,shares,paid\na,@1,5,{beside}\n");
-        assert_eq!(shares_of(&text), Ok(vec![5]), "{text}");
+        assert_eq!(blamed(&text, &[5]), None, "{text}");
     }
-    assert_eq!(shares_of("address,shares,member\n@1,5,101\n"), Ok(vec![5]));
-    assert_eq!(shares_of("member,address,paid,shares,note\na,@1,1,200,5,\n"), Err(vec![2]));
+    assert_eq!(blamed("address,shares,member\n@1,5,101\n", &[5]), None);
+    assert_eq!(blamed("member,address,paid,shares,note\na,@1,1,200,5,\n", &[5]), Some(vec![2]));
 }
 
 #[test]
-fn totals_are_checked_whenever_they_are_given() {
+fn each_total_is_checked() {
     // Each row has a cut name and lacks its last cell, so no rule can fault this file.
-    let text = sheet("member,address,name,joined,shares,note\na,@1,Li, Al,2019,50\n");
-    let read = |members, total_shares| {
-        let options = Options { stated: Stated { members, total_shares }, ..Options::default() };
-        read_with(text.as_bytes(), &options, &[])
-    };
-    assert!(read(Some(1), Some(2_019)).is_ok());
-    for (members, shares) in [(Some(1), Some(50)), (None, Some(50)), (Some(2), None)] {
-        let Err(SheetErrors::WrongTotals { found, .. }) = read(members, shares) else { panic!() };
-        assert_eq!(found, Totals { members: 1, shares: 2_019 });
-    }
-}
-
-#[test]
-fn one_total_alone_settles_no_doubt() {
-    let text = sheet("member;address;shares\na;@1;1,200\n");
-    for (members, total_shares) in [(Some(1), None), (None, Some(1_200))] {
-        let options = Options { stated: Stated { members, total_shares }, ..Options::default() };
-        assert!(matches!(read_with(text.as_bytes(), &options, &[]), Err(SheetErrors::Doubtful(_))));
+    let text = "member,address,name,joined,shares,note\na,@1,Li, Al,2019,50\n";
+    assert!(shares_stating(text, 1, 2_019).is_some());
+    for (members, shares) in [(1, 50), (2, 2_019)] {
+        let refusal = read_stating(sheet(text).as_bytes(), members, shares).unwrap_err();
+        assert!(refusal.to_string().contains("but the file has 1 members with 2019 shares"));
     }
 }
 
@@ -389,31 +401,28 @@ fn nothing_that_may_be_a_member_is_dropped_or_mended_in_silence() {
         let text = sheet(&format!("{above}member,address,shares\n{rows}"));
         assert_eq!(mistakes(text.as_bytes()), [expected], "{text}");
     }
-    assert_eq!(shares_of("member,address,shares\na,@1,2\nTotal,@2,2\n"), Ok(vec![2, 2]));
+    let named_total = "member,address,shares\na,@1,2\nTotal,@2,2\n";
+    assert_eq!([&[2, 2][..], &[2]].map(|it| blamed(named_total, it).is_none()), [true, false]);
 }
 
 #[test]
-fn a_row_with_no_address_is_skipped_only_if_the_stated_totals_leave_it_out() {
-    for row in [
-        "Suma,2,,10",
-        "Suma Rao,1,,10",
-        "Total Fitness,m2,,10",
-        ",Suma,,10",
-        ",Kim Sum,,10",
-        "Bea,2,,10",
-        "Grand total,-,,10",
-        ",Subtotal,1,10",
-        ",,Total,10",
-        ",,,10",
-        ",bea,,",
+fn every_row_with_an_id_and_shares_is_a_member_whatever_its_words() {
+    for (row, is_data) in [
+        ("Suma,2,,10", true),
+        ("Suma Rao,4,,10", true),
+        ("Total Fitness,m2,,10", true),
+        (",Suma,,10", true),
+        (",Kim Sum,,10", true),
+        (",Total,,10", true),
+        ("Bea,2,,10", true),
+        (",,Total,10", false),
+        (",,,10", false),
+        (",bea,,", false),
     ] {
         let text = format!("name,member,address,shares\nAnn,1,@1,10\n{row}\nBob,3,@2,10\n");
-        let doubt = if row.starts_with("Bea") { Doubt::NoAddress } else { Doubt::MayBeTotal };
-        assert_eq!(doubts(sheet(&text).as_bytes()), [(3, doubt)], "{row}");
-        // A row that has an id of its own and shares is a member if the totals count it.
-        let may_be_member = !row.contains(",1,") && !row.starts_with(",,") && row.ends_with("10");
-        assert_eq!(shares_stating(&text, 3, 30), may_be_member.then(|| vec![10; 3]), "{row}");
-        assert_eq!(shares_stating(&text, 2, 20), Some(vec![10, 10]), "{row}");
+        let (right, wrong) = if is_data { (3, 2) } else { (2, 3) };
+        assert_eq!(blamed(&text, &vec![10; right]), None, "{row}");
+        assert_eq!(blamed(&text, &vec![10; wrong]), Some(vec![3]), "{row}");
     }
 }
 
@@ -424,23 +433,13 @@ fn members_without_addresses_load_only_as_the_stated_totals_say() {
         "member;shares\na;1\nSuma;2\nInsgesamt;3\n",
         "Our members\nName,Member No.,Shares held\nAnn,a,1\nSu,Suma,2\n,,3\n",
     ] {
-        assert!(!doubts(text.as_bytes()).is_empty());
         let members = read_stating(text.as_bytes(), 2, 3).unwrap();
         let rows = Vec::from_iter(members.iter().map(|it| (&*it.id, it.address, it.shares)));
         assert_eq!(rows, [("a", UNSTATED, 1), ("Suma", UNSTATED, 2)], "{text}");
         assert!(read_stating(text.as_bytes(), 3, 3).is_err());
     }
-    let mut ids = marrowgate_treasury::IdSet::default();
-    ["a", "Suma"].into_iter().for_each(|id| ids.insert(id));
-    let present = Options { present: ids.into(), ..Options::default() };
-    assert_eq!(read_with(b"member,shares\na,1\nSuma,2\n", &present, &[]).unwrap().len(), 2);
-    // The id is looked for as the register has it.
-    let mut ids = marrowgate_treasury::IdSet::default();
-    ["Zo\u{eb}", "1005"].into_iter().for_each(|id| ids.insert(id));
-    let present = Options { present: ids.into(), ..Options::default() };
-    let read = |text: &str| read_with(text.as_bytes(), &present, &[]).map(|it| it.len());
-    assert_eq!(read("member,shares\n1.005E+03,1\nZoe\u{308},2\n"), Ok(2));
-    assert!(read("Zoe\u{308},2\nmember,shares\n1005,1\n").is_err());
+    assert_eq!(shares_stating("member,shares\na,0\nb,3\n", 2, 3), Some(vec![0, 3]));
+    assert!(read_stating("Zoe\u{308},2\nmember,shares\n1005,1\n".as_bytes(), 2, 3).is_err());
 }
 
 #[test]
@@ -454,7 +453,7 @@ fn a_row_gets_no_account_if_its_address_is_unread_or_its_id_may_have_moved() {
 }
 
 #[test]
-fn a_total_below_the_members_is_never_passed_over_wherever_its_row_states_it() {
+fn a_total_below_the_members_neither_stands_in_for_a_lost_row_nor_stops_a_whole_sheet() {
     for total in [
         "Total,1245",
         "Total,,1245,",
@@ -470,9 +469,7 @@ fn a_total_below_the_members_is_never_passed_over_wherever_its_row_states_it() {
     ] {
         let text =
             format!("member,name,address,shares,paid\na,Al,@1,1200,9\nb,Bo,@2,40,8\n\n{total}\n");
-        assert_eq!(shares_of(&text), Err(vec![5]), "{total}");
-        assert_eq!(shares_stating(&text, 3, 1_245), None, "{total}");
-        assert_eq!(shares_stating(&text, 2, 1_240), None, "{total}");
+        assert!(blamed(&text, &[1_200, 40, 5]).is_some_and(|it| it.contains(&5)), "{total}");
         let right = total.replace("40", "1240").replace("1245", "1240").replace('3', "2");
         let text = text.replace(total, &right);
         assert_eq!(shares_stating(&text, 2, 1_240), Some(vec![1_200, 40]), "{total}");
@@ -480,10 +477,18 @@ fn a_total_below_the_members_is_never_passed_over_wherever_its_row_states_it() {
 }
 
 #[test]
-fn subtotals_and_other_figures_beside_a_right_total_stop_no_sheet() {
-    let text = "member;shares\n1;5\n2;7\nSubtotal;12\n3;1\n4;8\nSubtotal;9\nTotal;21\n;2027\n";
-    assert_eq!(shares_stating(text, 4, 21), Some(vec![5, 7, 1, 8]));
-    assert_eq!(shares_stating(&text.replace(";12", ";13"), 4, 21), None);
+fn subtotals_load_only_when_they_are_skipped_by_their_lines() {
+    for text in [
+        "member;shares\n1;5\n2;7\nNorth;12\n3;1\n4;8\nSouth;9\nTotal;21\n;2027\n",
+        "member;shares\nTotal;21\nNorth;12\n1;5\n2;7\nSouth;9\n3;1\n4;8\n",
+        "member;shares\na;5\nb;7\nNorth;12\nc;1\nd;8\nSouth;9\nAll;21\n",
+        "member;shares\n1;5\n2;7\n3;1\n4;8\nTotal;21\nCount;4\nCapital;525\n",
+    ] {
+        let members = read_as_advised(text.as_bytes(), &stating(4, 21)).unwrap();
+        assert_eq!(Vec::from_iter(members.iter().map(|it| it.shares)), [5, 7, 1, 8], "{text}");
+    }
+    // A total that misses the rows which were added below it is the likeliest source of stale counts.
+    assert_eq!(shares_stating("member;shares\n1;5\n2;7\nTotal;12\n3;1\n", 2, 12), None);
 }
 
 #[test]
@@ -492,6 +497,10 @@ fn what_stands_for_a_missing_value_is_no_id() {
         assert_eq!(shares_stating(&format!("member,address,shares\n{row}\n"), 1, 1), None, "{row}");
     }
     assert_eq!(shares_stating("member,address,shares\nNan,new,1\n", 1, 1), Some(vec![1]));
+    let mut present = marrowgate_treasury::IdSet::default();
+    present.insert("Nan");
+    let options = Options { present: present.into(), ..stating(1, 1) };
+    assert!(read_with(b"member,shares\nNan,1\n", &options).is_ok());
 }
 
 #[test]
@@ -499,10 +508,8 @@ fn a_sheet_needs_no_column_of_addresses() {
     assert_eq!(read(b"member,shares\n"), Err(SheetErrors::NoMembers));
     let postal = b"member;shares;Address\n1001;10;1 High St\n";
     assert!(read(postal).unwrap_err().to_string().ends_with("--address-column="));
-    let stated = Stated { members: Some(1), total_shares: Some(10) };
-    let options =
-        Options { columns: [None, Some(String::new()), None], stated, ..Options::default() };
-    assert_eq!(read_with(postal, &options, &[]).unwrap()[0].address, UNSTATED);
+    let options = Options { columns: [None, Some(String::new()), None], ..stating(1, 10) };
+    assert_eq!(read_with(postal, &options).unwrap()[0].address, UNSTATED);
 }
 
 #[test]
@@ -513,7 +520,7 @@ fn a_spreadsheets_error_is_no_id() {
     }
     for id in ["#1001", "#ABC", "'t Hart"] {
         let text = sheet(&format!("member,address,shares\n{id},@1,2\n"));
-        assert_eq!(read(text.as_bytes()).unwrap()[0].id, id);
+        assert_eq!(read_stating(text.as_bytes(), 1, 2).unwrap()[0].id, id);
     }
 }
 
@@ -572,7 +579,12 @@ fn what_export_writes_is_read_back_unchanged() {
         };
         let mut csv = Vec::new();
         dividend.write_csv(decimals, &mut csv).unwrap();
-        assert_eq!(read(&csv), Ok(members), "{}", String::from_utf8_lossy(&csv));
+        assert_eq!(
+            read_with(&csv, &counting(&members)),
+            Ok(members),
+            "{}",
+            String::from_utf8_lossy(&csv)
+        );
     }
 }
 
@@ -580,9 +592,8 @@ fn what_export_writes_is_read_back_unchanged() {
 fn the_users_own_headings_come_before_the_usual_ones() {
     let text = sheet("Nr.;Member;Address;Konto;Anteile\n007;Al;1 Mill Lane;@1;12\n");
     let named = |names: [&str; 3]| {
-        let options =
-            Options { columns: names.map(|name| Some(name.into())), ..Options::default() };
-        read_with(text.as_bytes(), &options, &[])
+        let options = Options { columns: names.map(|name| Some(name.into())), ..stating(1, 12) };
+        read_with(text.as_bytes(), &options)
     };
     assert_eq!(named(["nr", "Konto", "ANTEILE"]).unwrap(), clean()[..1]);
     assert_eq!(named(["nr", "Konto", "nr"]), Err(TableError::SharedColumn("shares").into()));
@@ -624,8 +635,8 @@ fn a_workbook_gives_the_members_that_its_owner_sees() {
         read(&both),
         Err(TableError::SeveralWorksheets(vec!["Then".into(), "Now".into()]).into())
     );
-    let options = Options { worksheet: Some("now".into()), ..Options::default() };
-    assert_eq!(read_with(&both, &options, &[]), Ok(clean()));
+    let options = Options { worksheet: Some("now".into()), ..counting(&clean()) };
+    assert_eq!(read_with(&both, &options), Ok(clean()));
 }
 
 #[test]
@@ -638,24 +649,12 @@ fn members_outside_the_list_are_not_left_out_in_silence() {
     };
     let mut beside = worksheet("North");
     beside.write_row(3, 5, &third).unwrap();
-    let unread = Doubt::UnreadWorksheet("South".into());
-    for (book, doubt) in [
-        (other(false, &third), (1, unread.clone())),
-        (other(false, &third[1..]), (1, unread.clone())),
-        (other(false, &third[..2]), (1, unread.clone())),
-        (other(true, &third), (1, unread)),
-        (workbook([beside]), (4, Doubt::UnreadAddress)),
-    ] {
-        assert_eq!(doubts(&book), [doubt]);
-        assert!(matches!(read_stating(&book, 3, 1_234_584), Err(SheetErrors::WrongTotals { .. })));
-        assert_eq!(read_stating(&book, 2, 1_234_579), Ok(clean()));
+    for book in [other(false, &third), other(true, &third), workbook([beside])] {
+        assert!(matches!(read_stating(&book, 3, 1_234_584), Err(SheetErrors::WrongCounts { .. })));
+        assert_eq!(read(&book), Ok(clean()));
     }
-    let named = Options { worksheet: Some("North".into()), ..Options::default() };
-    assert_eq!(read_with(&other(false, &third), &named, &[]), Ok(clean()));
-    assert_eq!(read(&other(false, &["Chair".into(), sheet("@1"), "2027".into()])), Ok(clean()));
-    assert_eq!(read(&other(false, &["Treasury".into(), sheet("@3")])), Ok(clean()));
-    assert_eq!(shares_of("member,address,shares,,,\na,@1,5,b,@2,6\n"), Err(vec![2]));
-    assert_eq!(shares_of("member,address,shares,proxy\na,@1,5,@2\nb,@2,6,\n"), Ok(vec![5, 6]));
+    assert!(blamed("member,address,shares,,,\na,@1,5,b,@2,6\n", &[5, 6]).is_some());
+    assert_eq!(blamed("member,address,shares,proxy\na,@1,5,@2\nb,@2,6,\n", &[5, 6]), None);
 }
 
 #[test]
@@ -707,6 +706,7 @@ fn a_formula_counts_only_if_it_was_computed() {
     let linked = with(&[(7, 1, ""), (7, 2, ""), (7, 3, "")]);
     assert_eq!(mistakes(&linked), ["member", "address", "shares"].map(|it| uncomputed(8, it)));
     assert_eq!(read(&with(&[(3, 3, "12"), (3, 4, "0"), (5, 4, "0")])), Ok(clean()));
+    assert_eq!(suspects(&with(&[(3, 3, "5")]), 2, 1_234_579), [(4, Suspect::Formula)]);
     let mut counted = worksheet("Now");
     counted.write(5, 1, "Total").unwrap().write(5, 2, Formula::new("=COUNTA(C4:C5)")).unwrap();
     counted.write(5, 3, Formula::new("=SUM(D4:D5)")).unwrap();
@@ -737,10 +737,10 @@ fn a_formula_whose_saved_result_is_zero_needs_the_totals_whichever_program_saved
         saved_by(program, &workbook([worksheet]))
     };
     for program in ["Calc", "xl"] {
-        assert_eq!(doubts(&shares(program, ["0", "0"])), [4, 5].map(|at| (at, Doubt::ZeroFormula)));
+        let zeros = shares(program, ["0", "0"]);
+        assert_eq!(suspects(&zeros, 2, 17), [4, 5].map(|at| (at, Suspect::Formula)));
         let stale = shares(program, ["0", "5"]);
-        assert_eq!(doubts(&stale), [(4, Doubt::ZeroFormula)]);
-        assert!(read_stating(&stale, 2, 17).is_err());
+        assert_eq!(suspects(&stale, 2, 17), [(4, Suspect::Formula)]);
         assert_eq!(read_stating(&stale, 2, 5).unwrap()[0].shares, 0);
     }
 }
@@ -757,14 +757,74 @@ fn a_workbook_with_any_bit_flipped_is_read_right_or_refused() {
     }
 }
 
-/// Whether the sheet loads with no totals stated. With the true ones it must be as right.
+/// Whether the sheet loads with its true totals. It must then be right.
 fn is_read_right_or_refused(text: &str, members: &[Member]) -> bool {
-    let sum = members.iter().map(|it| u128::from(it.shares)).sum();
-    let (plain, stated) =
-        (read(text.as_bytes()), read_stating(text.as_bytes(), members.len() as u64, sum));
-    [&plain, &stated].into_iter().flatten().for_each(|found| assert_eq!(found, members, "{text}"));
-    assert!(stated.is_ok() || plain.is_err(), "{text}");
-    plain.is_ok()
+    read_with(text.as_bytes(), &counting(members))
+        .inspect(|found| assert_eq!(found, members, "{text}"))
+        .is_ok()
+}
+
+/// A report has groups of members, whose ids may be words for "total", among totals, counts and notes.
+/// Then a row may be lost. The treasurer knows the truth, and which lines are no members.
+#[test]
+fn a_report_loads_as_its_members_or_not_at_all() {
+    const NAMES: [&str; 8] = ["Total", "Suma", "2027", "4", "Ergebnis", "m1", "1001", "Kim Sum"];
+    for seed in 0..20_000 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut members, mut group) = (Vec::new(), 0);
+        // Each is a row, and whether it is a member's.
+        let mut rows = vec![("member;shares".to_owned(), false)];
+        for name in NAMES {
+            let shares = [0, 10, 10, 20, 35][random.random_range(0..5)];
+            if random.random_bool(0.5) || name == "m1" {
+                let shares = shares + u64::from(name == "m1");
+                members.push(Member { id: name.into(), address: UNSTATED, shares });
+                rows.push((format!("{name};{shares}"), true));
+                group += shares;
+            } else if random.random_bool(0.2) {
+                let figure =
+                    [std::mem::take(&mut group), members.len() as u64][random.random_range(0..2)];
+                rows.push((format!("{name};{figure}"), false));
+            }
+        }
+        let others = (1..).zip(&rows).skip(1).filter(|it| !it.1.1).map(|it| it.0.to_string());
+        let (others, options) = (Vec::from_iter(others).join(","), counting(&members));
+        let end =
+            ["", "\nPrinted today", ";{}", "Sum;{}", "Sum;{}\n\nEnd"][random.random_range(0..5)];
+        let end = end.replace("{}", &options.stated.shares.to_string());
+        let text = |rows: &[(String, bool)]| {
+            String::from_iter(rows.iter().map(|it| it.0.clone() + "\n")) + &end
+        };
+        let whole = text(&rows);
+        let options = if others.is_empty() { options } else { skipping(&others, &options) };
+        assert_eq!(read_with(whole.as_bytes(), &options).as_ref(), Ok(&members), "{whole}");
+        is_read_right_or_refused(&whole, &members);
+        let lost = random.random_range(1..rows.len());
+        // In place of one who holds every share, the total makes a sound sheet.
+        let holds_all = rows[lost].0.ends_with(&format!(";{}", options.stated.shares));
+        if rows[lost].1 && !holds_all {
+            rows[lost].0.clear();
+            assert!(read_with(text(&rows).as_bytes(), &options).is_err(), "{whole}");
+        }
+    }
+}
+
+#[test]
+fn rows_are_skipped_by_their_lines_in_any_kind_of_file() {
+    let options = skipping("1,4-5", &counting(&clean()));
+    let text = sheet(
+        "member,shares\nmember,address,shares\n007,@1,12\nx,@3,1\n\"y\nz\",,1\nZo\u{eb},@2,1234567\n",
+    );
+    assert_eq!(read_with(text.as_bytes(), &options), Ok(clean()));
+    let long = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&long, text + &"\n".repeat(100_000)).unwrap();
+    let streamed = marrowgate_treasury::sheet::read_file(long.path(), &options, &[]);
+    assert_eq!(Vec::from_iter(streamed.unwrap().unwrap().iter()), clean());
+    let book = workbook([worksheet("Now")]);
+    assert_eq!(read_with(&book, &skipping("5", &stating(1, 12))).unwrap(), clean()[..1]);
+    for bad in ["0", "5-4", "", "3-", "a"] {
+        assert!(bad.parse::<marrowgate_treasury::sheet::LineSpan>().is_err(), "{bad}");
+    }
 }
 
 /// The rows that were typed by hand have ditto marks or a bare `1,200`, and end at their last value.
@@ -841,27 +901,21 @@ fn a_ruled_line_among_changes_is_no_member_but_a_dash_with_shares_may_be() {
         marrowgate_treasury::sheet::changes::read(text.as_bytes(), &Options::default())
             .map(|it| it.len())
     };
-    assert_eq!(rows("-,\n---,---"), Ok(1));
+    assert_eq!(rows("-,\n---,---\nEntered on 3 May,"), Ok(1));
+    assert!(rows("1207,").is_err());
     assert!(rows("-,5").is_err() && rows("###,###").is_err());
 }
 
 #[test]
-fn a_cut_number_is_in_doubt_even_if_its_row_leaves_out_a_later_cell() {
+fn a_cut_number_is_named_even_if_its_row_leaves_out_a_later_cell() {
     let text = "member,shares,note,address\nann,1,200,@1\n";
-    assert_eq!(shares_of(text), Err(vec![2]));
-    assert_eq!([1, 1_200].map(|sum| shares_stating(text, 1, sum)), [Some(vec![1]), None]);
-    let changes = |total_shares| {
-        let options =
-            Options { stated: Stated { members: None, total_shares }, ..Options::default() };
-        marrowgate_treasury::sheet::changes::read(b"member,shares,note\nann,1,200\n", &options)
-    };
-    assert!(changes(None).is_err() && changes(Some(50)).is_ok());
+    assert_eq!([1, 1_200].map(|shares| blamed(text, &[shares])), [None, Some(vec![2])]);
 }
 
 #[test]
-fn a_keyless_row_above_the_header_is_in_doubt_and_a_spare_zero_is_not() {
-    assert_eq!(shares_of("b,,5\nmember,address,shares\na,@1,2\n"), Err(vec![1]));
-    assert_eq!(shares_of("member,address,shares\na,@1,2\n,,0\n,,0.00\n"), Ok(vec![2]));
+fn a_member_above_the_header_is_missed_and_a_spare_zero_is_not_counted() {
+    assert_eq!(blamed("b,,5\nmember,address,shares\na,@1,2\n", &[5, 2]), Some(vec![1]));
+    assert_eq!(blamed("member,address,shares\na,@1,2\n,,0\n,,0.00\n", &[2]), None);
 }
 
 #[test]

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from . import api
 from . import record as rec
-from .commands import Commands
+from .commands import Commands, totals
 from .sender import Stalled
 from .wire import Signer, address
 
@@ -121,14 +121,16 @@ class Clerks:
         self.addresses |= {member.address for member in members}
         first, second = (self.commands.sheet(f"clerk{n}", rng.sample(members, MEMBERS)) for n in range(2))
         load = "import", "--yes", "--same-people", self.fund
-        await self.insist(*load, first, key=self.keys[0])
+        counts = *totals(it.shares for it in members), "--leaving", "10"
+        await self.insist(*load, first, *counts, key=self.keys[0])
         await self.look()
-        await self.crash_and_repeat(*load, second)
+        await self.crash_and_repeat(*load, second, *counts)
         self.client.add(rec.Imported(members))
         # The last sheet holds addresses that this one has retired, so it must change nothing.
+        counts = *totals(it.shares for it in self.members), "--leaving", "10"
         outdated, self.members = self.commands.sheet("outdated", self.members), members
         for key in self.keys:
-            await self.commands.run(await self.informed_node(), *load, outdated, key=key)
+            await self.commands.run(await self.informed_node(), *load, outdated, *counts, key=key)
 
         amount, name = rng.randint(10**9, 10**10), os.urandom(6).hex()
         words = ("dividend", self.fund, self.coins(amount), "--id", name, "--tip", self.coins(self.tip))

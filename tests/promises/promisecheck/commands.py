@@ -13,6 +13,12 @@ from .record import Exported, Member, Treasury
 from .sender import PATIENCE_S, Sender, Stalled
 
 
+def totals(shares: Iterable[int]) -> tuple[str, ...]:
+    """The options that state the control totals of a register whose members have these shares."""
+    each = list(shares)
+    return "--members", str(len(each)), "--total-shares", str(sum(each))
+
+
 class Commands:
     def __init__(self, sender: Sender, program: Path, folder: Path, key: Path) -> None:
         self.sender, self.client = sender, sender.client
@@ -58,8 +64,7 @@ class Commands:
     async def create(self, name: str, members: list[Member], keep_place: bool = False) -> Treasury:
         """The steward's treasuries are reserved at first. Without that, tips decide their turns."""
         sheet = self.sheet(name, members)
-        totals = ["--members", str(len(members)), "--total-shares", str(sum(it.shares for it in members))]
-        options = ["--json", *([] if all(member.address for member in members) else totals)]
+        options = ["--json", *totals(it.shares for it in members)]
         for _ in range(3):
             if output := await self.run(self.sender.node(), "create", sheet, *options):
                 made = json.loads(output)

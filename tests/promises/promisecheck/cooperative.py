@@ -11,7 +11,7 @@ from pathlib import Path
 from . import api
 from . import record as rec
 from .clerks import FUNDS, Clerks
-from .commands import Commands
+from .commands import Commands, totals
 from .society import new_name
 from .wire import Signer
 
@@ -83,8 +83,10 @@ class Cooperative(Clerks):
             for id, shares in (*changes.items(), (leaver, "remove"))
         )
         sheet = self.file(f"member,shares,address\n{rows}")
-        await self.enact("import", self.fund, sheet, "--changes", "--yes")
-        self.shares = {id: shares for id, shares in (self.shares | changes).items() if id != leaver}
+        after = {id: shares for id, shares in (self.shares | changes).items() if id != leaver}
+        counts = *totals(after.values()), "--leaving", "1"
+        await self.enact("import", self.fund, sheet, "--changes", "--yes", *counts)
+        self.shares = after
         await self.learn_accounts()
         return leaver
 
@@ -180,6 +182,7 @@ class Cooperative(Clerks):
         which, by_shares, shares = (self.fund, "--id", new_name()), rng.random() < 0.5, self.shares
         words: list[str | Path] = ["ballot", "open", *which, "Who?", "--seats", str(seats)]
         words += ["--quorum", str(quorum), "--candidates", self.file("\n".join(["candidate", *CANDIDATES]))]
+        words += ["--candidate-count", str(len(CANDIDATES))]
         words += [] if by_shares else ["--one-member-one-vote"]
         await self.insist(*words, key=self.keys[0])
         await self.change_the_register()

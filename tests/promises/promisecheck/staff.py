@@ -8,6 +8,7 @@ import os
 from pathlib import Path
 
 from . import api
+from .commands import totals
 from .cooperative import CLAIMANTS, Cooperative
 from .holders import DAY_MS
 from .society import new_name
@@ -39,7 +40,8 @@ class Staffed(Cooperative):
         buyer = self.rng.choice(self.claimants)
         shares = self.shares | {buyer: self.shares[buyer] + MOVED}
         sheet = self.file(f"member,shares\n{buyer},{shares[buyer]}\n")
-        await self.crash_and_repeat("import", self.fund, sheet, "--changes", "--yes", key=self.registrar)
+        options = "--changes", "--yes", *totals(shares.values())
+        await self.crash_and_repeat("import", self.fund, sheet, *options, key=self.registrar)
         self.shares = shares if takes_effect else self.shares
 
     async def overstep(self) -> None:
@@ -51,9 +53,8 @@ class Staffed(Cooperative):
             await self.sell_shares(takes_effect=False)
         member, stranger = self.rng.choice(list(self.shares)[CLAIMANTS:]), address(os.urandom(32))
         sheet = self.file(f"member,address,shares\n{member},{stranger},\n")
-        await self.insist(
-            "import", self.fund, sheet, "--changes", "--yes", "--same-people", key=self.registrar
-        )
+        options = "--changes", "--yes", "--same-people", *totals(self.shares.values())
+        await self.insist("import", self.fund, sheet, *options, key=self.registrar)
         for key in (self.clerk, self.keys[0], self.clerk):
             await self.insist("withdraw", self.fund, stranger, "1", "--id", stranger[-12:], key=key)
         await self.attempt([self.registrar], "withdraw", self.fund, stranger, "1", "--id", stranger[-12:])

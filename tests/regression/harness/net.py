@@ -15,6 +15,7 @@ from typing import Any
 
 from harness.addresses import someone
 from harness.case import BINARY, WORK, broken, capture, say, sh, spawn, until, wait_for
+from harness.counts import missing_counts
 from harness.loopback import free_ports, http
 from harness.replaced import replace_genesis
 
@@ -206,7 +207,12 @@ class Net:
         until(lambda: not self.alive(0) or self.get(path).get("final"), seconds)
         return self.get(path)
 
-    def command(self, *words: object, api: str = "", key: Path | None = None) -> list[str]:
+    def command(
+        self, *words: object, api: str = "", key: Path | None = None, as_typed: bool = False
+    ) -> list[str]:
+        """A file gets the counts that `words` lack, unless they are to stay `as_typed`."""
+        if not as_typed:
+            words += missing_counts(self.binary, self.api(0), list(map(str, words)))
         return list(map(str, [self.binary, "--api", api or self.api(0), "--key", key or self.key, *words]))
 
     def attempt(self, *words: object, **options: Any) -> Done:
@@ -257,9 +263,9 @@ class Net:
         self.json("transfer", self.address(), 0, key=key)
         return key, address
 
-    def treasury(self, file: Path) -> dict[str, str]:
+    def treasury(self, file: Path, *options: object) -> dict[str, str]:
         """A new treasury that holds 1,000 coins."""
-        made: dict[str, str] = self.json("treasury", "create", file)
+        made: dict[str, str] = self.json("treasury", "create", file, *options)
         self.json("transfer", made["treasury"], 1000)
         return made
 

@@ -71,7 +71,7 @@ pub(crate) enum Command {
     /// Write, deploy, call and read contracts
     Contract(contract::Args),
     /// Keep a member register, pay dividends and hold ballots
-    Treasury(treasury::Args),
+    Treasury(Box<treasury::Args>),
     /// Print the script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -102,7 +102,7 @@ impl Command {
             Command::Cancel(args) => block_on(cancel::run(args, global)),
             Command::TopUp(args) => block_on(top_up::run(args, global)),
             Command::Contract(args) => block_on_and_leave(contract::run(args, global)),
-            Command::Treasury(args) => block_on_and_leave(treasury::run(args, global)),
+            Command::Treasury(args) => block_on_and_leave(treasury::run(*args, global)),
         }
     }
 }

@@ -44,6 +44,15 @@ pub(crate) fn json(dir: &Path, words: &str) -> Value {
     Ran::success(command(dir, words).arg("--json")).json()
 }
 
+/// The options that state the totals of a plain sheet.
+pub(crate) fn totals_of(dir: &Path, sheet: &str) -> String {
+    let text = std::fs::read_to_string(dir.join(sheet)).unwrap();
+    let mut rows = marrowgate_treasury::printed_rows(&text);
+    let column = rows.next().unwrap().iter().position(|it| it == "shares").unwrap();
+    let shares = Vec::from_iter(rows.map(|row| row[column].parse::<u128>().unwrap()));
+    format!("--members {} --total-shares {}", shares.len(), shares.iter().sum::<u128>())
+}
+
 /// What a command that must fail says.
 pub(crate) fn refusal(dir: &Path, words: &str) -> String {
     let ran = Ran::of(&mut command(dir, words));

@@ -3,6 +3,7 @@
 mod accounts;
 mod bank;
 mod boards;
+mod counts;
 mod daily;
 mod elections;
 mod lists;
@@ -56,7 +57,7 @@ impl Office {
     }
 
     fn words(&self, key: &str, words: &str) -> String {
-        format!("{words} --key {key} --api {}", self.network.api(0))
+        format!("{words} {} --key {key} --api {}", self.counts_for(words), self.network.api(0))
     }
 
     fn run(&self, key: &str, words: &str) -> Value {

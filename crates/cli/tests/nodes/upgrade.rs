@@ -200,7 +200,7 @@ fn use_the_new_features(
     decide("bank offer", "--currency EUR");
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            let slate = "--candidates one.csv --candidate-column candidate";
+            let slate = "--candidates one.csv --candidate-column candidate --candidate-count 1";
             decide("ballot open", &format!("--id board Whom? {slate} --one-member-one-vote"));
             run("m3", "ballot vote", "--id board Ada");
             decide("ballot close", "--id board");
@@ -225,7 +225,11 @@ fn use_the_new_features(
             run("key", "discard", "--id spare");
         });
         scope.spawn(|| {
-            assert_eq!(decide("import", "day.csv --changes")["decision"], "done");
+            let shown = run("key", "show", "");
+            let members = shown["members"].as_u64().unwrap() + 1;
+            let shares = shown["total_shares"].as_str().unwrap().parse::<u64>().unwrap() + 1;
+            let changes = format!("day.csv --changes --members {members} --total-shares {shares}");
+            assert_eq!(decide("import", &changes)["decision"], "done");
             let registrar = support::json(dir, "key show m3.json")["address"].take();
             let registrar = registrar.as_str().unwrap();
             decide(

@@ -1,35 +1,26 @@
 //! Compares the rows of a sheet of changes that would admit someone with the whole register.
 //!
-//! Such a row has only an unknown id and a figure. So has a member's row whose id a program has
-//! rewritten, and so has a row of totals, in whatever language. No figure and no place shows that a row is
-//! not a total, so a row is taken for a joiner only if its id is of one [`Series`] with a member's.
+//! Such a row has an unknown id. So has a member's row whose id a program has rewritten.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::accounts::loosely;
 use crate::people::{spelling, unbroken};
 use crate::{Error, Reader};
 
-/// What the register shows of some joiners.
-#[derive(Default)]
-pub(super) struct Joiners<'a> {
-    /// A joiner's id, and another spelling of it that someone has or had.
-    pub(super) respelt: BTreeSet<(&'a str, String)>,
-    /// The ids that are like no member's.
-    pub(super) unlike: HashSet<&'a str>,
-}
+/// A joiner's id, and another spelling of it that someone has or had.
+type Respelt<'a> = BTreeSet<(&'a str, String)>;
 
-impl<'a> Joiners<'a> {
-    /// Reads it for the rows that have these `ids`.
-    pub(super) async fn read(reader: &Reader, ids: &HashSet<&'a str>) -> Result<Self, Error> {
-        if ids.is_empty() {
-            return Ok(Self::default());
-        }
-        let mut search = Search::new(ids.iter().copied());
+/// Finds those for the rows that have these `ids`.
+pub(super) async fn respelt<'a>(
+    reader: &Reader,
+    ids: &HashSet<&'a str>,
+) -> Result<Respelt<'a>, Error> {
+    let mut search = Search::new(ids.iter().copied());
+    if !ids.is_empty() {
         reader.each_member(|member| search.add(&member.id), |_, _| ()).await?;
         reader.former().await?.iter().for_each(|it| search.add(&it.id));
-        Ok(search.found)
     }
+    Ok(search.found)
 }
 
 /// Sees each id of the register in turn.
@@ -37,9 +28,7 @@ impl<'a> Joiners<'a> {
 struct Search<'a> {
     by_spelling: HashMap<String, Vec<&'a str>>,
     by_unbroken: HashMap<String, Vec<&'a str>>,
-    /// The joiners that are still unlike, by their series, with the lengths of their ids.
-    by_series: HashMap<Series, BTreeSet<(usize, &'a str)>>,
-    found: Joiners<'a>,
+    found: Respelt<'a>,
 }
 
 impl<'a> Search<'a> {
@@ -48,10 +37,6 @@ impl<'a> Search<'a> {
         for id in joiners {
             search.by_spelling.entry(spelling(id)).or_default().push(id);
             search.by_unbroken.entry(unbroken(id)).or_default().push(id);
-            if let Some(series) = Series::of(id) {
-                search.by_series.entry(series).or_default().insert((id.len(), id));
-            }
-            search.found.unlike.insert(id);
         }
         search
     }
@@ -64,18 +49,7 @@ impl<'a> Search<'a> {
         let shortened = as_decimal(known).and_then(|it| self.by_spelling.get(&spelling(it)));
         let rounded = as_rounded(known).filter_map(|it| self.by_unbroken.get(&it)).flatten();
         let all = respelt.chain(regrouped).chain(shortened.into_iter().flatten()).chain(rounded);
-        self.found.respelt.extend(all.map(|&id| (id, known.to_owned())));
-        if !self.by_series.is_empty()
-            && let Some(series) = Series::of(known)
-            && let Some(mut joiners) = self.by_series.remove(&series)
-        {
-            // Numbers are given out upwards, and a shorter one may be a count of rows.
-            let least = if series == Series::Numbered("#".into()) { known.len() } else { 0 };
-            for (_, id) in joiners.split_off(&(least, "")) {
-                self.found.unlike.remove(id);
-            }
-            self.by_series.extend((!joiners.is_empty()).then_some((series, joiners)));
-        }
+        self.found.extend(all.map(|&id| (id, known.to_owned())));
     }
 }
 
@@ -100,49 +74,15 @@ fn signs(id: &str) -> String {
     id.replace(char::is_alphanumeric, "")
 }
 
-/// What ids have in common that are given out in one way. Words alone are of no series, since a name and a
-/// label look alike.
-#[derive(PartialEq, Eq, Hash)]
-enum Series {
-    /// One number, for which `#` stands among the letters.
-    Numbered(String),
-    /// Several numbers, with these signs. No two random codes have the same letters.
-    Coded(String),
-    Email,
-}
-
-impl Series {
-    fn of(id: &str) -> Option<Self> {
-        let spelling = spelling(id);
-        let parts = spelling.split(' ');
-        let parts = parts.map(|it| if it.contains(char::is_numeric) { "#" } else { it });
-        match parts.clone().filter(|&it| it == "#").count() {
-            _ if id.contains('@') => Some(Self::Email),
-            0 => None,
-            1 => Some(Self::Numbered(parts.collect())),
-            _ => Some(Self::Coded(signs(&loosely(id)))),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     /// What a register with this one `member` shows of `joiner`.
-    fn found<'a>(member: &str, joiner: &'a str) -> Joiners<'a> {
+    fn found<'a>(member: &str, joiner: &'a str) -> Respelt<'a> {
         let mut search = Search::new([joiner].into_iter());
         search.add(member);
         search.found
-    }
-
-    #[test]
-    fn no_label_of_a_total_is_like_a_members_id() {
-        for member in ["1001", "M-1", "ann", "3fa9c1", "12-345", "ann@example.org"] {
-            for label in ["Ergebnis", "合計", "2", "Stand 2027", "Q1", "Q1 2027", "31.03.2027"] {
-                assert!(found(member, label).unlike.contains(label), "{label} beside {member}");
-            }
-        }
     }
 
     #[test]
@@ -155,8 +95,7 @@ mod tests {
             ("1-23", "12-3"),
             ("ann@example.org", "bob2@example.com"),
         ] {
-            let Joiners { respelt, unlike } = found(member, joiner);
-            assert!(respelt.is_empty() && unlike.is_empty(), "{joiner}");
+            assert!(found(member, joiner).is_empty(), "{joiner}");
         }
     }
 
@@ -171,7 +110,7 @@ mod tests {
             ("O'Brien", &["OBrien", "O Brien"]),
         ] {
             for id in forms {
-                assert_eq!(found(member, id).respelt.len(), 1, "{id}");
+                assert_eq!(found(member, id).len(), 1, "{id}");
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Reads a sheet that has only the rows which change.
 //!
-//! No total can be stated for such a sheet, so it is strict: every row below the header is one member's,
-//! and whatever could be read in two ways is a mistake.
+//! Its counts are those of the register afterwards, which only a plan can check. So every row below the
+//! header but a note is one member's, and a figure that could be read in two ways is a mistake.
 
 use std::collections::HashMap;
 
@@ -10,7 +10,7 @@ use marrowgate_types::Address;
 use super::members::is_new;
 use super::{BadRows, COLUMNS, Mistake, Options, SheetErrors, id};
 use crate::NEW_ACCOUNT;
-use crate::table::{Column, Flaw, Row, Table, TableError, number, shape};
+use crate::table::{Column, Flaw, Row, Table, TableError, number};
 
 /// What the column of shares has for a member who leaves.
 const REMOVE: &str = "remove";
@@ -77,11 +77,11 @@ pub fn read(bytes: &[u8], options: &Options) -> Result<Vec<Wished>, SheetErrors>
             is_optional: name == "address",
         }
     });
-    let mut table = Table::open(bytes, &columns, options.worksheet.as_deref())?;
+    let mut table = Table::open(bytes, &columns, options.worksheet.as_deref(), &options.skipped)?;
     let (header, delimiter) = (table.header.clone(), table.delimiter());
     let positions = header.positions;
     let (mut rows, mut bad_rows, mut lines) = (Vec::new(), BadRows::default(), HashMap::new());
-    let (mut has_unlike_lengths, mut split, named) = (false, None, header.row.cells.len());
+    let named = header.row.cells.len();
     table.visit_rows(|row| {
         if row.line < header.row.line && row.filled().count() > 1 && row.filled().any(is_value) {
             return bad_rows.add(row.line, Mistake::AboveHeader(header.row.line));
@@ -89,10 +89,9 @@ pub fn read(bytes: &[u8], options: &Options) -> Result<Vec<Wished>, SheetErrors>
         {
             return;
         }
-        has_unlike_lengths |= row.cells.len() != named;
-        let joined =
-            shape::with_number_joined(&row, positions[2]).filter(|_| delimiter == Some(','));
-        split = split.take().or(joined.map(|it| (row.line, it.value(positions[2]).to_owned())));
+        if is_note(&row, positions) {
+            return;
+        }
         let has_extra_cells = (named..row.cells.len()).any(|at| !row.value(at).is_empty());
         let read = match delimiter.filter(|_| has_extra_cells) {
             Some(delimiter) => Err(Mistake::TooManyCells(delimiter)),
@@ -106,13 +105,6 @@ pub fn read(bytes: &[u8], options: &Options) -> Result<Vec<Wished>, SheetErrors>
             Err(mistake) => bad_rows.add(row.line, mistake),
         }
     })?;
-    // A row that is cut has the usual length if it also leaves out a later cell.
-    let may_lack_a_cell = (positions[2] + 1..named).any(|at| at != positions[0]);
-    let is_in_doubt =
-        has_unlike_lengths || may_lack_a_cell && options.stated.total_shares.is_none();
-    if let Some((line, number)) = split.filter(|_| is_in_doubt) {
-        bad_rows.add(line, Mistake::SplitShares(number));
-    }
     let mut unread = None;
     if options.worksheet.is_none() {
         table.visit_other_worksheets(|name, row| {
@@ -124,6 +116,14 @@ pub fn read(bytes: &[u8], options: &Options) -> Result<Vec<Wished>, SheetErrors>
     }
     bad_rows.check()?;
     if rows.is_empty() { Err(SheetErrors::NoMembers) } else { Ok(rows) }
+}
+
+/// Whether the row has nothing but words, and none of them where a change would stand.
+fn is_note(row: &Row, [_, address, shares]: [usize; 3]) -> bool {
+    !(row.swallows_cells
+        || row.has_value(address)
+        || row.has_value(shares)
+        || row.filled().any(is_value))
 }
 
 /// Whether the cell could be a member's shares or address.
@@ -151,8 +151,6 @@ fn wished(row: &Row, positions: [usize; 3]) -> Result<Wished, Mistake> {
         return Err(Mistake::AddressElsewhere);
     } else if id.is_empty() {
         return Err(Mistake::Empty("member"));
-    } else if address.is_empty() && id::may_label_total(id) {
-        return Err(Mistake::MayBeTotal);
     } else if address.is_empty() && (id::may_stand_for_none(id) || [id, shares] == ["0"; 2]) {
         return Err(Mistake::Placeholder(id.into()));
     }

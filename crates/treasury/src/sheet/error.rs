@@ -5,9 +5,9 @@ use std::mem::discriminant;
 
 use marrowgate_types::{Address, ParseAddressError};
 
-use super::{BadNumber, Doubts, Flaw, Stated, TableError};
+use super::{BadNumber, Flaw, Suspects, TableError};
 use crate::table::quoted;
-use crate::{BadName, Cause, Former, MAX_NOTE_BYTES, Totals};
+use crate::{BadName, Cause, Former, MAX_NOTE_BYTES};
 
 /// How many rows with one kind of mistake are spelt out, and how many stretches of further lines.
 pub(super) const ROWS_SHOWN: usize = 5;
@@ -24,23 +24,9 @@ pub enum SheetErrors {
     #[error("the sheet has mistakes:{}", summary(.0))]
     BadRows(Vec<BadRow>),
     #[error(
-        "the sheet can be read in two ways:{0}\nCorrect these rows, or state the totals from your own \
-         records with --members N --total-shares S. The reading that matches both is then loaded"
+        "you stated {stated}, but the file has {found}: look for missing or changed rows{suspects}"
     )]
-    Doubtful(Doubts),
-    #[error(
-        "you stated {stated}, but the sheet gives {} members with {} shares: look for missing or \
-         changed rows{}{doubts}",
-        .found.members, .found.shares,
-        if .doubts.is_empty() { "" } else { ". No other reading of these rows matches either:" },
-    )]
-    WrongTotals { stated: Stated, found: Totals, doubts: Doubts },
-    #[error("two readings of the sheet have the stated totals, so correct these rows:{0}")]
-    Undecided(Doubts),
-    #[error(
-        "you stated {stated}, but the list has {found}: look for missing or changed rows{unread}"
-    )]
-    WrongListTotals { stated: String, found: String, unread: String },
+    WrongCounts { stated: String, found: String, suspects: Suspects },
     #[error(
         "the column of what is {0} may hold rates, or formulas that were never computed: state its sum \
          in coins, from your own records, with --total-{0}"
@@ -52,7 +38,7 @@ pub enum SheetErrors {
     )]
     WrongDeduction { column: &'static str, stated: String, found: String },
     #[error(
-        "the list has the stated total whether a point or a comma is its decimal mark, but other amounts: \
+        "the file has the stated total whether a point or a comma is its decimal mark, but other figures: \
          save them without thousands separators"
     )]
     UndecidedMark,
@@ -120,8 +106,6 @@ pub enum Mistake {
     BankAccount(crate::pain001::BadAccount),
     #[error("{} may stand for a missing id: write the id, or give the member's address", quoted(.0))]
     Placeholder(String),
-    #[error("{} has no letter or digit, so it is no name: remove the row", quoted(.0))]
-    NoName(String),
     #[error("the file may have at most {0} rows")]
     TooManyRows(usize),
     #[error("the {0} is not in UTF-8: save the file as \"CSV UTF-8\" or as .xlsx")]
@@ -177,11 +161,6 @@ pub enum Mistake {
     Note,
     #[error(
         "{0} may be one number that its comma cut in two: write it without the comma. If it is two cells, \
-         give every row as many cells as the header, and state the register's new --total-shares"
-    )]
-    SplitShares(String),
-    #[error(
-        "{0} may be one number that its comma cut in two: write it without the comma. If it is two cells, \
          write the first with decimals, as in 1.00, or save the list as .xlsx or with semicolons"
     )]
     SplitMoney(String),
@@ -212,8 +191,6 @@ pub enum Mistake {
     UnpayableAddress,
     #[error("{} may be member {id:?}, who has no row: write the id as the register has it", quoted(.cell))]
     RewrittenId { cell: String, id: String },
-    #[error("{} may be a row of totals: remove it, or write the candidate's whole name", quoted(.0))]
-    TotalAsName(String),
     #[error("{0}")]
     Unsure(crate::Unsure),
     #[error("member {0:?} has this address too")]
@@ -222,15 +199,6 @@ pub enum Mistake {
     DoubtfulShares(String),
     #[error("shares {} look like a change: write how many the member holds in all, with no sign", quoted(.0))]
     SignedShares(String),
-    #[error(
-        "this may be a row of totals: remove it, or give the member's address, which is `new` for a joiner"
-    )]
-    MayBeTotal,
-    #[error(
-        "{} is no member, and may be the label of a total: remove the row. For a joiner, write `new` as \
-         their address, or give the register's new count as --members", quoted(.0)
-    )]
-    UnlikeId(String),
     #[error(
         "`new` asks for a new account, but member {} has one, and other shares. Give a joiner an id of \
          their own, or remove `new` to change this member's shares", quoted(.0)
@@ -242,11 +210,6 @@ pub enum Mistake {
     )]
     EarlierId(String),
     #[error(
-        "this row is taken for a total, and has {written}, but the members' shares add up to {sum}: look \
-         for missing or changed rows. If there are none, correct this row or remove it"
-    )]
-    WrongTotal { written: u64, sum: u128 },
-    #[error(
         "member {id:?} is at {address}, but the row has another address: correct the id or the address"
     )]
     OtherAddress { id: String, address: Address },
@@ -256,21 +219,6 @@ pub enum Mistake {
     StillMember { id: String, now: String },
     #[error("{} stands for a missing value: write the member's id", quoted(.0))]
     NoId(String),
-    #[error(
-        "{} may be a note or a count: remove it. If it is a candidate, write just their name, with no \
-         blank row above it", quoted(.0)
-    )]
-    NoteAsName(String),
-    #[error(
-        "{} with a figure beside it may be a count: delete the row, or the figure if this is a \
-         candidate", quoted(.0)
-    )]
-    CountAsName(String),
-    #[error(
-        "this row may be the header, below a title that reads like one: delete the title, or else the \
-         blank row above this one"
-    )]
-    SecondHeader,
     #[error(
         "a cell of several lines may be several rows between two stray quotation marks: remove the line breaks"
     )]

@@ -6,12 +6,6 @@ use super::Mistake;
 use crate::check_name;
 use crate::table::{number, unescape};
 
-/// Words that label a row of totals. They only ever raise a doubt, since they are also names.
-const TOTALS: [&str; 12] = [
-    "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale", "totalt", "suma",
-    "summa", "somme",
-];
-
 /// The id as the register has it.
 pub(super) fn read(cell: &str) -> Result<String, Mistake> {
     let digits;
@@ -31,22 +25,6 @@ pub(super) fn read(cell: &str) -> Result<String, Mistake> {
         return Err(Mistake::Id(id, why));
     }
     Ok(id)
-}
-
-/// Whether the cell has one of the words that label a row of totals.
-pub(super) fn may_label_total(cell: &str) -> bool {
-    let is_label = |word: &str| TOTALS.iter().any(|label| label.eq_ignore_ascii_case(word));
-    cell.split(|c: char| !c.is_alphabetic()).any(is_label)
-}
-
-/// Whether the cell has no other words than such a label does, unlike the name "Suma Rao".
-pub(super) fn only_labels_total(cell: &str) -> bool {
-    may_label_total(cell) && cell.split(|c: char| !c.is_alphabetic()).all(is_word_of_a_total)
-}
-
-pub(super) fn is_word_of_a_total(word: &str) -> bool {
-    const FILLERS: [&str; 8] = ["", "grand", "in", "of", "all", "number", "candidates", "names"];
-    TOTALS.iter().chain(&FILLERS).any(|it| it.eq_ignore_ascii_case(word))
 }
 
 /// Whether the cell is what a program or a clerk writes for a value that is missing.

@@ -1,7 +1,6 @@
 //! Reads a list of payments, as CSV or as an .xlsx workbook.
 //!
-//! Its count and total are always stated, and they settle what a file leaves open: which mark is the
-//! decimal one, and whether a row is a payment, a total or a remark.
+//! Its count and total are always stated, and they settle which mark is the decimal one.
 //!
 //! Each column of deductions needs a stated sum too, since a rate or an uncomputed formula looks like
 //! any other number. Only a column `paid`, as an export has, can vouch for them instead.
@@ -13,9 +12,10 @@ use std::collections::BTreeSet;
 
 use marrowgate_types::{Address, Amount};
 
-use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, id, records};
+use super::suspects::Subtotals;
+use super::{BadNumber, BadRows, COLUMNS, Mistake, SheetErrors, Suspect, Suspects, id, records};
 use crate::table::number::{self, DECIMAL_MARKS};
-use crate::table::{Column, Flaw, Header, Row, Table, shape};
+use crate::table::{Column, Flaw, Header, LineSpan, Row, Table, shape};
 use crate::{ListRow, Listed, MAX_NOTE_BYTES, NOBODY};
 
 /// The usual headings, and others that can only mean the same. The first two columns must be there.
@@ -26,8 +26,6 @@ const LIST_COLUMNS: [(&str, &[&str]); 5] = [
     ("retained", &["retention", "retainedequity"]),
     ("note", &["notes", "memo"]),
 ];
-/// How many lines that were not taken for payments an error names.
-const LINES_SHOWN: usize = 10;
 
 /// What the treasurer says about a list.
 #[derive(Debug, Clone, Default)]
@@ -38,6 +36,8 @@ pub struct ListOptions {
     pub ignored: Vec<String>,
     /// The one worksheet of a workbook to read.
     pub worksheet: Option<String>,
+    /// The rows to leave out.
+    pub skipped: Vec<LineSpan>,
     /// How many rows there are.
     pub rows: u64,
     /// The sum of their amounts.
@@ -54,34 +54,31 @@ pub fn read(bytes: &[u8], options: &ListOptions) -> Result<Listed, SheetErrors> 
         let (name, also) = LIST_COLUMNS[at];
         Column { name, also, chosen: options.columns[at].as_deref(), is_optional: at >= 2 }
     });
-    let mut table = Table::open(bytes, &columns, options.worksheet.as_deref())?;
+    let mut table = Table::open(bytes, &columns, options.worksheet.as_deref(), &options.skipped)?;
     let settled = settled_columns(&table.header, &options.ignored)?;
-    let mut read = |mark, skips_totals| -> Result<_, SheetErrors> {
+    let mut read = |mark| -> Result<_, SheetErrors> {
         let mut rows = Rows {
             options,
             header: table.header.clone(),
             delimiter: table.delimiter(),
             mark,
-            skips_totals,
+            last: None,
             listed: Listed::default(),
             bad_rows: BadRows::default(),
-            skipped: Vec::new(),
-            has_skipped_total: false,
+            suspects: Suspects::default(),
+            subtotals: Subtotals::default(),
             has_doubtful_mark: false,
             sound_amounts: 0,
             needs_sum: [false; 2],
             settled: &settled,
             unread: BTreeSet::new(),
         };
-        table.visit_rows(|row| rows.add(&row))?;
+        table.visit_rows(|row| rows.add(row))?;
         rows.finish()
     };
     let (mut chosen, mut closest) = (None::<Listed>, None::<Rows<'_>>);
     for mark in DECIMAL_MARKS {
-        let mut rows = read(mark, true)?;
-        if !rows.matches() && rows.has_skipped_total {
-            rows = Some(read(mark, false)?).filter(Rows::matches).unwrap_or(rows);
-        }
+        let rows = read(mark)?;
         if !rows.matches() {
             closest = closest.filter(|it| it.distance() <= rows.distance()).or(Some(rows));
         } else if chosen.as_ref().is_some_and(|chosen| *chosen != rows.listed) {
@@ -117,13 +114,12 @@ struct Rows<'a> {
     delimiter: Option<char>,
     /// The decimal mark.
     mark: char,
-    /// Whether a row that is labelled as a total is taken for one, and not for a member of that name.
-    skips_totals: bool,
+    /// The latest row of data. It is held back, since the very last may be the total.
+    last: Option<Row>,
     listed: Listed,
     bad_rows: BadRows,
-    /// The first lines that were not taken for payments.
-    skipped: Vec<usize>,
-    has_skipped_total: bool,
+    suspects: Suspects,
+    subtotals: Subtotals,
     /// How many cells of money could be read with this mark.
     sound_amounts: u64,
     /// Whether some cell is another sound number by the other mark.
@@ -137,27 +133,36 @@ struct Rows<'a> {
 }
 
 impl Rows<'_> {
-    fn add(&mut self, row: &Row) {
-        let [member, amount, ..] = self.header.positions.map(|at| row.value(at));
-        if row.line <= self.header.row.line || self.header.is_repeated_by(row) {
-            return;
+    fn add(&mut self, row: Row) {
+        let [has_id, has_amount, ..] = self.header.positions.map(|at| row.has_value(at));
+        if row.line <= self.header.row.line || self.header.is_repeated_by(&row) {
         } else if row.swallows_cells {
-            return self.bad_rows.add(row.line, Mistake::OpenQuote);
-        } else if let Some(name) = self.column_in_percent(row) {
-            return self.bad_rows.add(row.line, Mistake::Flawed(name, Flaw::Percentage));
+            self.bad_rows.add(row.line, Mistake::OpenQuote);
+        } else if let Some(name) = self.column_in_percent(&row) {
+            self.bad_rows.add(row.line, Mistake::Flawed(name, Flaw::Percentage));
+        } else if row.is_decoration() {
+        } else if !(has_id && has_amount) {
+            self.suspects.add(row.line, Suspect::Lacks(if has_id { "amount" } else { "member" }));
+        } else if let Some(before) = self.last.replace(row) {
+            self.count(&before);
         }
-        let is_total = self.skips_totals && id::may_label_total(member);
-        let is_flawed =
-            self.header.positions[..2].iter().any(|&at| row.flaw(at) == Some(Flaw::Uncomputed));
-        if is_total
-            || row.is_decoration()
-            || (!is_flawed && (member.is_empty() || amount.is_empty()))
-        {
-            self.has_skipped_total |= is_total;
-            self.skipped.extend(Some(row.line).filter(|_| self.skipped.len() < LINES_SHOWN));
-        } else if let Err(mistake) = self.add_payment(row) {
+    }
+
+    fn count(&mut self, row: &Row) {
+        if let Err(mistake) = self.add_payment(row) {
             self.bad_rows.add(row.line, mistake);
         }
+    }
+
+    /// Whether the last row of data is the total. A list never matches both with and without it.
+    fn is_total(&self, row: &Row) -> bool {
+        let (at, &ListOptions { rows, total, decimals, .. }) =
+            (self.header.positions[1], self.options);
+        if row.lacks_result(at) {
+            return self.listed.rows() == rows && !row.lacks_result(self.header.positions[0]);
+        }
+        let is_sole_payee = self.listed.total() == Amount::ZERO && self.listed.rows() + 1 == rows;
+        number::parse_money(row.value(at), self.mark, decimals) == Ok(total.0) && !is_sole_payee
     }
 
     /// The column of money that a row of units says to be a percentage.
@@ -192,6 +197,10 @@ impl Rows<'_> {
         let too_large = || Mistake::Money("amount", amount.to_string(), BadNumber::TooLarge);
         self.listed.total().checked_add(amount).ok_or_else(too_large)?;
         self.listed.push(u32::try_from(row.line).unwrap_or(u32::MAX), &id, payment);
+        self.subtotals.add(row.line, &id, amount.0, false);
+        if row.may_be_stale(self.header.positions[1]) {
+            self.suspects.add(row.line, Suspect::Formula);
+        }
         let others = (0..width).filter(|at| !self.settled.contains(at));
         others.filter_map(|at| row.value(at).parse().ok()).for_each(|it| self.listed.state(it));
         Ok(())
@@ -206,7 +215,7 @@ impl Rows<'_> {
         };
         let mut filled =
             self.header.positions[2..4].iter().filter(|&&at| !row.value(at).is_empty());
-        filled.find_map(|&at| Some(shape::with_cells_joined(row, at, fits)?.value(at).into()))
+        filled.find_map(|&at| shape::cut_number(row, at, fits))
     }
 
     /// An export's own columns hide nothing: an address, which must be its member's, and a `paid` that is what the row pays.
@@ -261,7 +270,12 @@ impl Rows<'_> {
         Ok(Amount(value))
     }
 
-    fn finish(self) -> Result<Self, SheetErrors> {
+    fn finish(mut self) -> Result<Self, SheetErrors> {
+        match self.last.take() {
+            Some(row) if self.is_total(&row) => self.suspects.add(row.line, Suspect::Total),
+            Some(row) => self.count(&row),
+            None => {}
+        }
         if !self.unread.is_empty() {
             let columns = self.unread.iter().map(|&at| (at + 1, self.header.row.value(at).into()));
             return Err(SheetErrors::UnreadNumbers(columns.collect()));
@@ -302,7 +316,7 @@ impl Rows<'_> {
         )
     }
 
-    fn error(self) -> SheetErrors {
+    fn error(mut self) -> SheetErrors {
         let deduction = self.doubtful_deduction().filter(|_| self.has_stated_total());
         if let Some(error) = self.bad_rows.check().err().or(deduction) {
             return error;
@@ -310,12 +324,11 @@ impl Rows<'_> {
         let words = |rows, total: Amount| {
             format!("{rows} rows with a total of {}", total.to_coins(self.options.decimals))
         };
-        let lines = Vec::from_iter(self.skipped.iter().map(usize::to_string)).join(", ");
-        let unread = format!(". These lines lack a member or an amount, or are totals: {lines}");
-        SheetErrors::WrongListTotals {
+        self.subtotals.report(self.options.rows, self.options.total.0, &mut self.suspects);
+        SheetErrors::WrongCounts {
             stated: words(self.options.rows, self.options.total),
             found: words(self.listed.rows(), self.listed.total()),
-            unread: if lines.is_empty() { lines } else { unread },
+            suspects: self.suspects,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{BadRows, Mistake, SheetErrors, TableError};
-use crate::table::{Column, Row, Table, is_long_text, unescape};
+use crate::table::{Column, LineSpan, Row, Table, is_long_text, unescape};
 
 /// A CSV file or an .xlsx workbook.
 #[derive(Debug, Clone, Copy)]
@@ -15,6 +15,7 @@ pub struct Source<'a> {
     content: Content<'a>,
     /// The one worksheet of a workbook to read.
     worksheet: Option<&'a str>,
+    skipped: &'a [LineSpan],
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -26,7 +27,13 @@ enum Content<'a> {
 impl<'a> Source<'a> {
     /// A file with these bytes.
     pub fn of(bytes: &'a [u8], worksheet: Option<&'a str>) -> Self {
-        Self { content: Content::Bytes(bytes), worksheet }
+        Self { content: Content::Bytes(bytes), worksheet, skipped: &[] }
+    }
+
+    /// The same file without the rows that begin on these lines.
+    #[must_use]
+    pub fn skipping(self, skipped: &'a [LineSpan]) -> Self {
+        Self { skipped, ..self }
     }
 
     /// Lets `read` have the file at `path`. A long CSV file is read in parts, since it may have a row
@@ -38,7 +45,7 @@ impl<'a> Source<'a> {
     ) -> io::Result<T> {
         let (mut file, mut bytes) = (File::open(path)?, Vec::new());
         if is_long_text(&file) {
-            return Ok(read(Source { content: Content::LongText(&file), worksheet }));
+            return Ok(read(Source { content: Content::LongText(&file), worksheet, skipped: &[] }));
         }
         file.read_to_end(&mut bytes)?;
         Ok(read(Source::of(&bytes, worksheet)))
@@ -49,8 +56,8 @@ impl<'a> Source<'a> {
         columns: &[Column<'_>; N],
     ) -> Result<Table<'a, N>, TableError> {
         match self.content {
-            Content::Bytes(bytes) => Table::open(bytes, columns, self.worksheet),
-            Content::LongText(file) => Table::stream(file, columns),
+            Content::Bytes(bytes) => Table::open(bytes, columns, self.worksheet, self.skipped),
+            Content::LongText(file) => Table::stream(file, columns, self.skipped),
         }
     }
 }
@@ -59,12 +66,12 @@ impl<'a> Source<'a> {
 pub(super) struct Record<'a> {
     pub(super) row: &'a Row,
     columns: &'a [Column<'a>],
-    pub(super) positions: &'a [usize],
+    positions: &'a [usize],
     /// Whether it has one value, and a blank row just above the header sets it apart, which no sorting
     /// does. Or else it is an export's comment, such as `# Exported: today`.
     pub(super) looks_like_title: bool,
-    /// How many blank rows lie just above it, if it is below the header.
-    pub(super) gap: usize,
+    /// Whether it is below the header, and a blank row lies just above it.
+    pub(super) follows_blank: bool,
 }
 
 impl Record<'_> {
@@ -117,15 +124,22 @@ pub(super) fn read<const N: usize>(
         for row in above.drain(..) {
             let looks_like_title =
                 row.filled().count() == 1 && (is_set_apart || row.value(0).starts_with("# "));
-            if may_be_record(&Record { row: &row, columns, positions, looks_like_title, gap: 0 }) {
+            if may_be_record(&Record {
+                row: &row,
+                columns,
+                positions,
+                looks_like_title,
+                follows_blank: false,
+            }) {
                 bad_rows.add(row.line, Mistake::RowAboveHeader(header.row.line));
             }
         }
-        let gap = row.line.saturating_sub(std::mem::replace(&mut next_line, last_line(&row) + 1));
+        let follows_blank = row.line > std::mem::replace(&mut next_line, last_line(&row) + 1);
         if row.line == header.row.line || header.is_repeated_by(&row) {
             return;
         }
-        let record = Record { row: &row, columns, positions, looks_like_title: false, gap };
+        let record =
+            Record { row: &row, columns, positions, looks_like_title: false, follows_blank };
         count += 1;
         let is_wide = (header.row.cells.len()..row.cells.len()).any(|at| !row.value(at).is_empty());
         let taken = match delimiter {

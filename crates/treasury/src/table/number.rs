@@ -1,7 +1,6 @@
 //! Reads a whole number as any locale's spreadsheet writes it.
 //!
-//! `1,200` has two meanings by itself. Only another cell of its column that can be written in just
-//! one way, such as `1,234,567`, leaves it one.
+//! `1,200` has two meanings, and only a stated total can choose between them.
 
 use std::borrow::Cow;
 
@@ -38,36 +37,6 @@ pub(crate) struct Number {
     pub(crate) value: u64,
     /// The mark of a cell like `1,200`, whose `value` holds only if that groups thousands.
     pub(crate) doubtful_mark: Option<char>,
-}
-
-/// What the cells that have one meaning show of each of [`DECIMAL_MARKS`] in their column.
-#[derive(Default)]
-pub(crate) struct Marks {
-    groups: [bool; 2],
-    divides: [bool; 2],
-    /// Some cell of a thousand or more is not grouped by either mark.
-    has_ungrouped: bool,
-}
-
-impl Marks {
-    pub(crate) fn add(&mut self, cell: &str, number: Number) {
-        if is_digits(cell) {
-            self.has_ungrouped |= number.value >= 1_000;
-        } else if number.doubtful_mark.is_none() {
-            self.has_ungrouped |= cell.contains(is_plain_separator);
-            for (at, mark) in DECIMAL_MARKS.into_iter().enumerate() {
-                let divides = read_with(cell, mark).is_some() || is_scientific(cell);
-                self.divides[at] |= cell.contains(mark) && divides;
-                self.groups[at] |= cell.contains(mark) && !divides;
-            }
-        }
-    }
-
-    /// Whether some cell shows that `mark` groups thousands, and none speaks against it.
-    pub(crate) fn prove_grouping_by(&self, mark: char) -> bool {
-        let own = usize::from(mark == DECIMAL_MARKS[1]);
-        self.groups[own] && !(self.divides[own] || self.groups[1 - own] || self.has_ungrouped)
-    }
 }
 
 /// In a cell like `1,200` the mark is taken to group thousands, unless it is `decimal_mark`.

@@ -13,6 +13,8 @@ pub(crate) struct Row {
     /// The columns of a workbook's row that hold a formula whose saved result is 0. A program that
     /// computes nothing saves that too.
     pub(crate) zero_formulas: Vec<usize>,
+    /// Those with any other result, in a workbook whose writer has asked for it to be computed anew.
+    pub(crate) stale_formulas: Vec<usize>,
     /// The columns of a CSV file's row that are in quotes.
     pub(crate) quoted: Vec<usize>,
     /// Whether a quotation mark that is left open has made one cell of several, or of several rows.
@@ -48,6 +50,21 @@ impl Row {
     /// The value in a column, which is empty past the row's end.
     pub(crate) fn value(&self, column: usize) -> &str {
         self.cells.get(column).map_or("", value)
+    }
+
+    /// Whether the cell is filled, or has a formula that may fill it.
+    pub(crate) fn has_value(&self, column: usize) -> bool {
+        !self.value(column).is_empty() || self.flaw(column) == Some(Flaw::Uncomputed)
+    }
+
+    /// Whether the cell is a formula that may never have been computed.
+    pub(crate) fn lacks_result(&self, column: usize) -> bool {
+        self.flaw(column) == Some(Flaw::Uncomputed) || self.zero_formulas.contains(&column)
+    }
+
+    /// Whether the cell is a formula for which a spreadsheet may show another result than the saved one.
+    pub(crate) fn may_be_stale(&self, column: usize) -> bool {
+        self.zero_formulas.contains(&column) || self.stale_formulas.contains(&column)
     }
 
     /// The values that are not empty.

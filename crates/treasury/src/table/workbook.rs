@@ -20,6 +20,7 @@ type Formulas = HashMap<(u32, u32), Saved>;
 enum Saved {
     Nothing,
     Zero,
+    Stale,
 }
 
 pub(super) struct Workbook<'a> {
@@ -88,6 +89,7 @@ impl<'a> Workbook<'a> {
                 _ if cell.value == DataRef::Empty => Saved::Nothing,
                 "" | "0" if self.awaits_calculation => Saved::Nothing,
                 "0" => Saved::Zero,
+                _ if self.awaits_calculation => Saved::Stale,
                 _ => continue,
             };
             formulas.insert(cell.pos, saved);
@@ -122,6 +124,7 @@ impl<'a> Workbook<'a> {
             }
             let saved = formulas.get(&cell.get_position());
             row.zero_formulas.extend(matches!(saved, Some(Saved::Zero)).then_some(column));
+            row.stale_formulas.extend(matches!(saved, Some(Saved::Stale)).then_some(column));
             if matches!(saved, Some(Saved::Nothing)) {
                 row.flaws.push((column, Flaw::Uncomputed));
             } else if column < MAX_COLUMNS && *cell.get_value() != DataRef::Empty {

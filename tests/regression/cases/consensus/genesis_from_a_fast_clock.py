@@ -15,9 +15,11 @@ from harness.operators import Operators
 
 
 class FastLaptop(Operators):
-    def command(self, *words: object, api: str = "", key: Path | None = None) -> list[str]:
+    def command(
+        self, *words: object, api: str = "", key: Path | None = None, as_typed: bool = False
+    ) -> list[str]:
         clock = with_clock(0) if "assemble" in words else []
-        return [*clock, *super().command(*words, api=api, key=key)]
+        return [*clock, *super().command(*words, api=api, key=key, as_typed=as_typed)]
 
 
 set_clock(0, 0 if CONTROL else 8 * 3600)

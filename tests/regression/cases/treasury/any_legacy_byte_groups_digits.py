@@ -9,15 +9,17 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
+# The totals are those of the misreading, so the cells themselves must be refused.
 net, members = (
     Net(),
     {someone("a"): "1\N{EN DASH}100", someone("b"): "3\N{MULTIPLICATION SIGN}100", someone("c"): "600"},
 )
 text = "member,address,shares\n" + "".join(f"{i},{at},{it}\n" for i, (at, it) in enumerate(members.items()))
 (file := WORK / "members.csv").write_text(text, "utf-8" if CONTROL else "cp1252")
-done = net.attempt("--json", "treasury", "create", file)
+done = net.attempt("--json", "treasury", "create", file, *totals(3, 4800))
 if done.returncode == 0:
     treasury = json.loads(done.stdout)["treasury"]
     net.json("transfer", treasury, 100)

@@ -12,7 +12,7 @@ from harness.coop import Coop, file
 coop = Coop()
 count = "Number of candidates 2," if CONTROL else "Number of candidates,2"
 names = file("names.csv", f"Candidate,Branch\r\nAda Obi,North\r\nBen Li,South\r\n,\r\n{count}\r\n")
-if coop.run("ballot open", "--id", "board", "Who?", "--candidates", names).returncode:
+if coop.run("ballot open", "--id", "board", "Who?", "--candidates", names, "--candidate-count", 2).returncode:
     verdict(False, "the count is refused")
 choices = coop.do("ballot show", "--id", "board")["choices"]
 verdict(len(choices) != 2, f"the election has the candidates {choices}")

@@ -13,6 +13,8 @@ coop, wrong = Coop(), []
 for id, end in [("board", "Number of candidates,2"), ("auditors", ",\r\nSeats,1")]:
     end = ",\r\nNumber of candidates,2" if CONTROL else end
     names = file("names.csv", f"Candidate,Branch\r\nAda Obi,North\r\nBen Li,South\r\n{end}\r\n")
-    if not coop.run("ballot open", "--id", id, "Who?", "--candidates", names).returncode:
+    if not coop.run(
+        "ballot open", "--id", id, "Who?", "--candidates", names, "--candidate-count", 2
+    ).returncode:
         wrong += coop.do("ballot show", "--id", id)["choices"][2:]
 verdict(wrong, f"the elections have the candidates {wrong}", "both lists are refused")

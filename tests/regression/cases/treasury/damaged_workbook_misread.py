@@ -15,6 +15,7 @@ import xlsxwriter
 
 from harness.addresses import sheet, someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, rng, file, part = Net(), random.Random(1), WORK / "members.xlsx", "xl/worksheets/sheet1.xml"
@@ -24,12 +25,13 @@ with xlsxwriter.Workbook(file) as book:
     page = book.add_worksheet()
     for line, row in enumerate([("member", "address", "shares"), *rows]):
         page.write_row(line, 0, row)
+stated = totals(40, sum(it[2] for it in rows))
 whole, info, changes = file.read_bytes(), zipfile.ZipFile(file).getinfo(part), []
 for tried in range(1, 2 if CONTROL else 600):
     bit, copy = rng.randrange(info.compress_size * 8), bytearray(whole)
     copy[info.header_offset + 30 + len(part) + bit // 8] ^= (not CONTROL) << bit % 8
     file.write_bytes(copy)
-    done = net.attempt("--json", "treasury", "import", treasury, file)
+    done = net.attempt("--json", "treasury", "import", treasury, file, *stated, as_typed=True)
     if done.returncode == 0 and (changes := json.loads(done.stdout)["changes"]):
         say(
             f"copy {tried} was imported, with a wrong CRC in {zipfile.ZipFile(file).testzip()}:",

@@ -11,5 +11,7 @@ from harness.coop import Coop, file
 coop = Coop()
 first = "Ada Obi,1\r\nBen Li,1\r\n" + "Eve Roy,1\r\n" * CONTROL
 names = file("names.csv", f"Name,District\r\n{first},\r\nCy Park,2\r\nDi Shah,2\r\n")
-done = coop.run("ballot open", "--id", "board", "Who?", "--candidates", names)
+done = coop.run(
+    "ballot open", "--id", "board", "Who?", "--candidates", names, "--candidate-count", 4 + CONTROL
+)
 verdict(done.returncode, "a sound list of candidates is refused", "the election is open")

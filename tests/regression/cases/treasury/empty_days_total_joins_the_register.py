@@ -7,8 +7,9 @@ the day has one change, and the row is refused.
 
 from harness.case import CONTROL, verdict
 from harness.coop import Coop, file
+from harness.counts import totals
 
 coop = Coop()
 rows = "1001,12\nErgebnis,12\n" if CONTROL else "Ergebnis,0\n"
-coop.run("import", file("day.csv", "member,shares\n" + rows), "--changes")
+coop.run("import", file("day.csv", "member,shares\n" + rows), "--changes", *totals(3, 32 if CONTROL else 30))
 verdict(coop.do("show")["members"] > 3, "a row of totals has become a member", "the row is refused")

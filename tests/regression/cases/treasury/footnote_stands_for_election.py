@@ -9,6 +9,9 @@ from harness.coop import Coop, file
 NOTE = "As of 1 March 2027"
 coop = Coop()
 slate = file("candidates.csv", "candidate,town\nAda,Leeds\nBen,York\n" + ("" if CONTROL else f",\n{NOTE},\n"))
-opened = coop.run("ballot open", "--id", "board", "Who?", "--candidates", slate).returncode == 0
+opened = (
+    coop.run("ballot open", "--id", "board", "Who?", "--candidates", slate, "--candidate-count", 2).returncode
+    == 0
+)
 stands = opened and NOTE in coop.do("ballot show", "--id", "board")["choices"]
 verdict(stands, "a note below the table is a candidate", "only the candidates stand")

@@ -8,6 +8,7 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, file, misread = Net(), WORK / "members.csv", []
@@ -15,7 +16,7 @@ for mark in ",.":
     rows = {"ann": f"12{mark}500", "bob": f"10{mark}000" if CONTROL else "10"}
     lines = [f"{id};{someone(id + mark)};{shares}\n" for id, shares in rows.items()]
     file.write_text("member;address;shares\n" + "".join(lines))
-    made = net.run("--json", "treasury", "create", file)
+    made = net.run("--json", "treasury", "create", file, *totals(2, 22))
     if made.returncode != 0:
         assert rows["ann"] in made.stderr, made.stderr
         continue

@@ -8,6 +8,7 @@ prove that the point groups thousands, even between commas or tabs. The member w
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, loaded = Net(), []
@@ -15,9 +16,9 @@ rows = [("ann", "12.500"), ("bob", "5.000"), ("cy", "10.000" if CONTROL else "10
 for name, mark in (("commas", ","), ("tabs", "\t")):
     lines = [("member", "address", "shares"), *((id, someone(id), shares) for id, shares in rows)]
     (file := WORK / f"{name}.csv").write_text("".join(mark.join(it) + "\n" for it in lines))
-    made = net.run("--json", "treasury", "create", file)
+    made = net.run("--json", "treasury", "create", file, *totals(3, 27))
     if made.returncode == 0:
         loaded.append(name)
-        treasury = net.treasury(file)["treasury"]
+        treasury = net.treasury(file, *totals(3, 27))["treasury"]
         say(net.attempt("treasury", "dividend", treasury, 1000, "--dry-run").stdout)
 verdict(loaded, f"12.500 shares loaded as 12,500 between {loaded}", "the sheet is refused")

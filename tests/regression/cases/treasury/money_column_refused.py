@@ -5,11 +5,11 @@ heading and some number that could not end another". Here all of that holds, by 
 cell of bare digits counts as such a number, so a column with decimals never does, and any member with under
 1,000 shares and an amount from 100.00 to 999.99 stops the sheet. The message advises writing `5,125.00`
 without its comma. --control divides the amounts by 100, so that none has three digits before its point.
-`5,125.00` may be one number, so the totals are stated for the sheet that is not an export.
 """
 
 from harness.addresses import sheet, someone
 from harness.case import CONTROL, WORK, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, price = Net(), 0.25 if CONTROL else 25
@@ -25,7 +25,6 @@ texts = {
 refused = []
 for name, text in texts.items():
     (WORK / name).write_text(text)
-    totals = ("--members", "3", "--total-shares", "107") if name == "capital.csv" else ()
-    if net.run("treasury", "import", treasury, WORK / name, "--dry-run", *totals).returncode:
+    if net.run("treasury", "import", treasury, WORK / name, "--dry-run", *totals(3, 107)).returncode:
         refused.append(name)
 verdict(refused, f"well-formed sheets were refused: {refused}", "both were read")

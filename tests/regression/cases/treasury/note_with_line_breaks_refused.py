@@ -10,6 +10,7 @@ import csv
 
 from harness.addresses import sheet, someone
 from harness.case import CONTROL, WORK, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net = Net()
@@ -22,5 +23,5 @@ with open(file := WORK / "members.csv", "w", newline="") as out:
             ("2", someone("2"), 7, "\n".join(("", "12 High St, Leeds", "UK" * CONTROL))),
         ]
     )
-done = net.run("treasury", "import", treasury, file, "--dry-run")
+done = net.run("treasury", "import", treasury, file, "--dry-run", *totals(2, 12))
 verdict(done.returncode, "a well-formed sheet was refused", "it was read")

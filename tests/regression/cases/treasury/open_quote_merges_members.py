@@ -12,6 +12,7 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, bad = Net(), False
@@ -26,7 +27,7 @@ sheets = {
 }
 for name, text in sheets.items():
     (file := WORK / "members.csv").write_text(text)
-    done = net.attempt("--json", "treasury", "create", file)
+    done = net.attempt("--json", "treasury", "create", file, *totals(4, 100))
     if done.returncode:
         say(name, "is refused:", done.stderr)
         continue

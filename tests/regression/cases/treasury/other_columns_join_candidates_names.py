@@ -16,7 +16,9 @@ for id, text in [
     ("auditors", "#;Name\r\n1;Ada Obi\r\n2;Ben Li\r\n"),
 ]:
     names = file("candidates.csv", text.replace(";", ",") if CONTROL else text)
-    if not coop.run("ballot open", "--id", id, "Who?", "--candidates", names).returncode:
+    if not coop.run(
+        "ballot open", "--id", id, "Who?", "--candidates", names, "--candidate-count", 2
+    ).returncode:
         wrong += [
             it for it in coop.do("ballot show", "--id", id)["choices"] if it not in ("Ada Obi", "Ben Li")
         ]

@@ -5,10 +5,12 @@ a number, and the next dividend pays it. With --control the row is called "Total
 
 from harness.case import CONTROL, say, verdict
 from harness.coop import Coop, file
+from harness.counts import totals
 
 coop = Coop(30)
 label = "Total" if CONTROL else "Ergebnis"
-coop.run("import", file("today.csv", f"member;shares\n1001;25\n1002;40\n2051;5\n{label};70\n"), "--changes")
+today = file("today.csv", f"member;shares\n1001;25\n1002;40\n2051;5\n{label};70\n")
+coop.run("import", today, "--changes", *totals(31, 350))
 coop.do("dividend", 4200, "--id", "dividend-2027")
 rows = [it for it in coop.table("export", "--id", "dividend-2027") if it["member"] == label]
 say("the dividend's rows for it:", rows)

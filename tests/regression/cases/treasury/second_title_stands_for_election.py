@@ -13,7 +13,8 @@ for id, text in [
     ("board", f"{title},\r\nAGM 2027,\r\n,\r\nBranch,Name\r\nNorth,Ada Obi\r\nSouth,Ben Li\r\n"),
     ("auditors", f"{title},2027\r\n,\r\nName,Branch\r\nAda Obi,North\r\nBen Li,South\r\n"),
 ]:
-    if not coop.run("ballot open", "--id", id, "Who?", "--candidates", file("names.csv", text)).returncode:
+    slate = ("--candidates", file("names.csv", text), "--candidate-count", 2)
+    if not coop.run("ballot open", "--id", id, "Who?", *slate).returncode:
         choices = coop.do("ballot show", "--id", id)["choices"]
         wrong += [it for it in choices if it not in ("Ada Obi", "Ben Li")]
 verdict(wrong, f"the elections have the candidates {wrong}", "only the names stand")

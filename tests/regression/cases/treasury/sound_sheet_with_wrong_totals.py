@@ -21,7 +21,7 @@ file.write_text("member,address,name,joined,shares,notes\n" + "".join(lines))
 
 keyboard, terminal = pty.openpty()
 os.write(keyboard, b"2\n60\n")
-command = net.command("--json", "treasury", "create", file)
+command = net.command("--json", "treasury", "create", file, as_typed=True)
 made = subprocess.run(command, stdin=terminal, stderr=terminal, stdout=subprocess.PIPE, timeout=60)
 say("the terminal shows", os.read(keyboard, 10_000).decode())
 created = json.loads(made.stdout or "{}").get("total_shares")

@@ -8,6 +8,7 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, file = Net(), WORK / "members.csv"
@@ -15,7 +16,7 @@ rest = {"ann": "1,200," if CONTROL else "1,200", "bob": "40,7", "cat": "25,1450"
 file.write_text(
     "member,address,shares,locker\n" + "".join(f"{id},{someone(id)},{it}\n" for id, it in rest.items())
 )
-made = net.attempt("--json", "treasury", "create", file)
+made = net.attempt("--json", "treasury", "create", file, *totals(3, 1265))
 if made.returncode != 0:
     assert "1,200" in made.stderr, made.stderr
     verdict(False, "the sheet was refused")

@@ -14,7 +14,8 @@ for id, text in [
     ("board", f"{title}\r\n\r\nName\r\nAda Obi\r\nBen Li\r\n"),
     ("auditors", f"{title},\r\n,\r\nBranch,Name\r\nNorth,Ada Obi\r\nSouth,Ben Li\r\n"),
 ]:
-    if not coop.run("ballot open", "--id", id, "Who?", "--candidates", file("names.csv", text)).returncode:
+    slate = ("--candidates", file("names.csv", text), "--candidate-count", 2)
+    if not coop.run("ballot open", "--id", id, "Who?", *slate).returncode:
         choices = coop.do("ballot show", "--id", id)["choices"]
         wrong += [it for it in choices if it not in ("Ada Obi", "Ben Li")]
 verdict(wrong, f"the elections have the candidates {wrong}", "only the names stand")

@@ -7,6 +7,7 @@ the sum under "shares".
 
 from harness.addresses import sheet, someone
 from harness.case import CONTROL, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net = Net()
@@ -14,6 +15,8 @@ rows = [(f"m{i}", someone(f"m{i}"), shares) for i, shares in enumerate((1200, 40
 treasury = net.treasury(sheet(rows))["treasury"]
 file = sheet(rows[1:])
 file.write_text(file.read_text() + ("Total,,3746\n" if CONTROL else "Total,3746,\n"))
-net.run("treasury", "import", treasury, file)
+# The totals are first the true ones, and then those of the rows. Nobody is known to leave.
+for stated in (totals(5, 3746), totals(4, 2546)):
+    net.run("treasury", "import", treasury, file, *stated, as_typed=True)
 left = net.json("treasury", "show", treasury)["total_shares"]
 verdict(left != "3746", f"the sheet says 3746 in all, and was imported with {left}", "it was refused")

@@ -11,6 +11,7 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net = Net()
@@ -20,7 +21,7 @@ same = "High St,Leeds" if CONTROL else '","'
     f"member,address,street,town,shares,term ends\n1,{ann},High St,Leeds,50,\n"
     f"2,{bob},{same},10,2028\n3,{cat},Mill Rd,York,40,\n"
 )
-done = net.attempt("--json", "treasury", "create", file)
+done = net.attempt("--json", "treasury", "create", file, *totals(3, 100))
 if done.returncode:
     say(done.stderr)
     verdict(False, "", "it was refused")

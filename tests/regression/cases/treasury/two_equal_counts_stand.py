@@ -10,7 +10,7 @@ from harness.coop import Coop, file
 
 coop, people = Coop(), "Ada Obi,1001\r\nBen Li,1002\r\nCy Park,1003\r\n"
 names = file("names.csv", f"Name,Member\r\n{people},\r\nNominations,3\r\nVacancies,{3 - CONTROL}\r\n")
-if coop.run("ballot open", "--id", "board", "Who?", "--candidates", names).returncode:
+if coop.run("ballot open", "--id", "board", "Who?", "--candidates", names, "--candidate-count", 3).returncode:
     verdict(False, "the counts are refused")
 choices = coop.do("ballot show", "--id", "board")["choices"]
 verdict(len(choices) > 3, f"the election has the candidates {choices}", "only the names stand")

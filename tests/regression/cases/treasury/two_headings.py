@@ -10,6 +10,7 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, file = Net(), WORK / "members.csv"
@@ -18,7 +19,7 @@ file.write_text(
     f"Member No.,{name},Wallet,{subscribed},Shares held\n"
     f"1001,Ann Smith,{someone('a')},500,10\n1002,Bob Jones,{someone('b')},500,990\n"
 )
-done = net.attempt("--json", "treasury", "create", file)
+done = net.attempt("--json", "treasury", "create", file, *totals(2, 1000))
 say("create:", done.returncode, [it for it in done.stderr.splitlines() if not it.startswith("sending")])
 if done.returncode:
     verdict(False, "the sheet was refused")

@@ -14,6 +14,7 @@ import xlsxwriter
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, bad = Net(), False
@@ -42,7 +43,7 @@ with xlsxwriter.Workbook(WORK / "xlsxwriter.xlsx") as book:
     ):
         page.write_row(line, 0, row)
 for name in ("openpyxl", "xlsxwriter"):
-    done = net.attempt("--json", "treasury", "create", WORK / f"{name}.xlsx")
+    done = net.attempt("--json", "treasury", "create", WORK / f"{name}.xlsx", *totals(3, 100))
     if done.returncode:
         say(name, "is refused:", done.stderr)
         continue

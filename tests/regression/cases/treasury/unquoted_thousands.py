@@ -9,6 +9,7 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, file = Net(), WORK / "members.csv"
@@ -16,7 +17,7 @@ shares = {"ann": "1,200", "bob": "1,999", "cat": "950" if CONTROL else "2,000"}
 file.write_text(
     "member,address,shares,notes\n" + "".join(f"{id},{someone(id)},{it}\n" for id, it in shares.items())
 )
-made = net.attempt("--json", "treasury", "create", file)
+made = net.attempt("--json", "treasury", "create", file, *totals(3, 4149 if CONTROL else 5199))
 say("create: exit", made.returncode, made.stderr.strip()[:300])
 if made.returncode == 0:
     treasury = json.loads(made.stdout)["treasury"]

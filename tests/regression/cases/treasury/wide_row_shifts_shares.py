@@ -10,6 +10,7 @@ import json
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict
+from harness.counts import totals
 from harness.net import Net
 
 net, bad = Net(), False
@@ -30,7 +31,7 @@ sheets = {
 }
 for text, want in sheets.items():
     (file := WORK / "members.csv").write_text(text)
-    done = net.attempt("--json", "treasury", "create", file)
+    done = net.attempt("--json", "treasury", "create", file, *totals(3, sum(want)))
     if done.returncode:
         say("refused:", done.stderr)
         continue

@@ -11,5 +11,5 @@ from harness.coop import Coop, file
 coop = Coop(members=4)
 total = "Total shares: 40" if CONTROL else "Total shares issued: 40"
 rows = file("sheet.csv", f"member,shares\n1001,10\n1002,10\n1003,10\n{total},\n")
-coop.run("import", rows, "--members", 3, "--total-shares", 30, "--yes")
+coop.run("import", rows, "--members", 3, "--total-shares", 30, "--yes", as_typed=True)
 verdict(coop.do("show")["members"] < 4, "a sheet that misses its own total was loaded", "it is refused")

@@ -15,6 +15,7 @@ for id, text in [
     ("years", f"Name,Years served,Town\nAda Obi,new,\nBen Li,1{town}\nCy Park,4,\n"),
     ("status", f"Name,Status\nAda Obi,Sitting\nBen Li,Sitting\n,\nCy Park,{status}\n"),
 ]:
-    if coop.run("ballot open", "--id", id, "Who?", "--candidates", file("names.csv", text)).returncode:
+    slate = ("--candidates", file("names.csv", text), "--candidate-count", 4 if id == "wards" else 3)
+    if coop.run("ballot open", "--id", id, "Who?", *slate).returncode:
         refused.append(id)
 verdict(refused, f"the sound lists {refused} are refused", "each election is open")

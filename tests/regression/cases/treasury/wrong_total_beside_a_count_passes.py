@@ -17,7 +17,7 @@ word = "Total" if CONTROL else "Summe"
 
 def loads(*more: str, totals: tuple[str, ...] = ()) -> bool:
     file.write_text("\n".join([*rows, *more]) + "\n")
-    return net.run("treasury", "create", file, *totals).returncode == 0
+    return net.run("treasury", "create", file, *totals, as_typed=True).returncode == 0
 
 
 lost = ",,,", f"{word} Mitglieder,3,,"

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::sheet::candidates;
+use marrowgate_treasury::sheet::{Source, candidates};
 use marrowgate_treasury::{
     Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, Question, Quorum, SeenVotes, SlatePlan,
     Tally, Terms, skeleton, units,
@@ -18,9 +18,9 @@ use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
 use super::pay::parse_percent;
 use super::sheet::{sender, with_progress};
-use super::table_file;
+use super::table_file::{self, SkipRows};
 use super::trial::DryRun;
-use crate::{Global, show};
+use crate::{Global, ask, show};
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -95,12 +95,17 @@ struct Counting {
     /// Up to 2,000 choices, as CSV or .xlsx with the column candidate
     #[arg(long, value_name = "FILE", conflicts_with = "choices")]
     candidates: Option<PathBuf>,
+    /// How many candidates there are, by your own records. That file needs it, and a terminal asks
+    #[arg(long, value_name = "N", requires = "candidates")]
+    candidate_count: Option<usize>,
     /// The heading of that column, if it is not "candidate"
     #[arg(long, value_name = "HEADING", requires = "candidates")]
     candidate_column: Option<String>,
     /// The worksheet to read, if several have that column
     #[arg(long, value_name = "NAME", requires = "candidates")]
     worksheet: Option<String>,
+    #[command(flatten)]
+    skip: SkipRows,
 }
 
 #[derive(clap::Args)]
@@ -206,14 +211,21 @@ fn in_ms(time: SystemTime) -> anyhow::Result<u64> {
 impl Counting {
     /// The candidates, if a file of them was given.
     fn candidates(&self) -> anyhow::Result<Option<Vec<String>>> {
-        let read = |path: &PathBuf| {
-            table_file::read(path, self.worksheet.as_deref(), |source| {
-                candidates::read(source, self.candidate_column.as_deref(), |title| {
-                    eprintln!("note: {title:?} is taken for a title, and is NOT a candidate");
-                })
-            })
+        let Some(path) = &self.candidates else { return Ok(None) };
+        let stated = match self.candidate_count {
+            Some(count) => count,
+            None if ask::is_possible() => ask::number("Number of candidates, by your own records")?,
+            None => bail!(
+                "nothing was sent: a file of candidates needs their count, since only that tells a \
+                 note from a name. Add --candidate-count N, from your own records"
+            ),
         };
-        self.candidates.as_ref().map(read).transpose()
+        let read = Source::with_file(path, self.worksheet.as_deref(), |source| {
+            let source = source.skipping(&self.skip.lines);
+            candidates::read(source, self.candidate_column.as_deref(), stated)
+        });
+        let names = read.with_context(|| format!("cannot read {}", path.display()))?;
+        names.map(Some).map_err(|error| table_file::refusal(path, &error))
     }
 }
 

@@ -38,24 +38,25 @@ pub(super) async fn move_shares(args: MoveShares, global: &Global) -> anyhow::Re
     put(&send.open(global).await?, &action, |_| ()).await
 }
 
-pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> {
+pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<()> {
     let vouched = args.vouched();
     let (wished, send) = (args.sheet.read_changes()?, SendArgs::plain(args.treasury, args.wait));
     let books = Books::confirmed(&send.wait.connect(global).await?, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
-    let counted = args.sheet.states_members();
-    let planning =
-        async || match plan_changes(&books.reader, &wished, replaced, vouched, counted).await {
-            Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
-            planned => planned.context("nothing was sent"),
-        };
+    let planning = async || match plan_changes(&books.reader, &wished, replaced, vouched).await {
+        Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
+        planned => planned.context("nothing was sent"),
+    };
     let (mut plan, summary) = (planning().await?, books.reader.summary().await?);
     let totals = Totals { members: summary.members, shares: summary.total_shares };
     let unchanged = Review { before: totals, after: totals, ..Review::default() };
     let (difference, shown) = plan
         .as_ref()
         .map_or((Difference::default(), &unchanged), |it| (it.difference(), it.review()));
-    args.sheet.check_totals(shown.after)?;
+    args.sheet.check_totals(shown, &wished)?;
+    if plan.is_some() {
+        args.leaving.check(shown, args.consent.dry_run)?;
+    }
     if args.consent.dry_run {
         let mut notes = Notes::default();
         review::note(difference, shown, &mut notes);
@@ -66,6 +67,10 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     if plan.is_none() {
         void_earlier(&desk.session, desk.treasury).await?;
         plan = planning().await?;
+        if let Some(review) = plan.as_ref().map(ImportPlan::review) {
+            args.sheet.check_totals(review, &wished)?;
+            args.leaving.check(review, false)?;
+        }
     }
     let Some(plan) = plan else {
         let ids = Vec::from_iter(wished.iter().map(|row| &*row.id));
@@ -97,9 +102,6 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
     args.consent.ask(&plan, replaced)?;
-    if !args.sheet.states_total_shares() && plan.review().large().is_none() {
-        args.consent.confirm_falls(plan.review())?;
-    }
     send_batch(&desk, &plan, &batch).await?;
     old_keys.check_again(&books).await
 }

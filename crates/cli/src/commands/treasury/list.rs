@@ -13,6 +13,7 @@ use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::sheet::{sender, with_progress};
 use super::slips;
+use super::table_file::{self, SkipRows};
 use super::trial::DryRun;
 use crate::Global;
 use crate::progress::Progress;
@@ -80,6 +81,8 @@ struct ListFile {
     /// The worksheet to read, if several have the columns
     #[arg(long, value_name = "NAME")]
     worksheet: Option<String>,
+    #[command(flatten)]
+    skip: SkipRows,
 }
 
 #[derive(clap::Args)]
@@ -106,6 +109,7 @@ impl ListFile {
             columns: columns.map(Clone::clone),
             ignored: self.ignore_column.clone(),
             worksheet: self.worksheet.clone(),
+            skipped: self.skip.lines.clone(),
             rows: self.rows,
             total: parse_coins(&self.total, &books.params)?,
             deductions: [withheld?, retained?],
@@ -114,7 +118,7 @@ impl ListFile {
         ensure!(options.total.0 > 0, "nothing was sent: the total is zero");
         let bytes = std::fs::read(&self.path)
             .with_context(|| format!("cannot read {}", self.path.display()))?;
-        list::read(&bytes, &options).with_context(|| self.blame())
+        list::read(&bytes, &options).map_err(|error| table_file::refusal(&self.path, &error))
     }
 
     async fn plan<'a>(
@@ -127,13 +131,9 @@ impl ListFile {
         let mut progress = Progress::new();
         let hear = |done, total| progress.count("members looked up", done, total);
         match ListPlan::read(&books.reader, id, listed, shared, hear).await {
-            Err(Error::Sheet(mistakes)) => Err(mistakes).with_context(|| self.blame()),
+            Err(Error::Sheet(mistakes)) => Err(table_file::refusal(&self.path, &mistakes)),
             planned => planned.context("nothing was sent"),
         }
-    }
-
-    fn blame(&self) -> String {
-        format!("nothing was sent, because of {}", self.path.display())
     }
 }
 

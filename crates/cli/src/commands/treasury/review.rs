@@ -1,7 +1,7 @@
 //! Shows an import to whoever approves it, and has a large one confirmed.
 
 use std::collections::BTreeSet;
-use std::io::{self, IsTerminal};
+use std::io;
 
 use anyhow::{bail, ensure};
 use marrowgate_treasury::{
@@ -10,6 +10,7 @@ use marrowgate_treasury::{
 use serde_json::{Value, json};
 
 use super::notes::Notes;
+use crate::ask;
 use crate::long_json::{write_list, write_value};
 use crate::show::{self, Fields, Lines};
 
@@ -49,35 +50,10 @@ impl Consent {
 
     /// Stops unless this officer goes ahead with a change that is large for this reason.
     pub(super) fn confirm(&self, reason: &str) -> anyhow::Result<()> {
-        self.go_ahead(&format!("this is a large change: {reason}"))
-    }
-
-    /// The same if a sheet of changes leaves a member with fewer shares, but some. Whoever typed `+5`
-    /// meant five more, and a spreadsheet saves that as `5`.
-    pub(super) fn confirm_falls(&self, review: &Review) -> anyhow::Result<()> {
-        let mut falls = review.rows.iter().filter_map(|row| match row {
-            RowChange::Changed { old, new } if (1..old.shares).contains(&new.shares) => {
-                Some((new.id, old.shares, new.shares))
-            }
-            _ => None,
-        });
-        let Some((id, old, new)) = falls.next() else { return Ok(()) };
-        let others = match falls.count() {
-            0 => String::new(),
-            count => format!(", and {count} more would lose shares"),
-        };
-        self.go_ahead(&format!(
-            "the member {id:?} would be left with {new} of their {old} shares{others}. A row gives all \
-             of a member's shares, and a spreadsheet saves +{new} as {new}. To have that checked, give \
-             the register's new --total-shares"
-        ))
-    }
-
-    fn go_ahead(&self, doubt: &str) -> anyhow::Result<()> {
-        let doubt = show::printable(doubt);
+        let doubt = format!("this is a large change: {}", show::printable(reason));
         if self.yes {
             return Ok(());
-        } else if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+        } else if !ask::is_possible() {
             bail!(
                 "nothing was sent, because {doubt}\n--dry-run shows every row, and --yes goes ahead"
             );

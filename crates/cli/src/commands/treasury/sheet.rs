@@ -23,7 +23,7 @@ use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
 use super::reserve::Reservation;
 use super::review::{self, Consent};
-use super::sheet_file::{Ask, Sheet};
+use super::sheet_file::{Leaving, Sheet};
 use super::undo::{Wish, check_own_approvals, void_earlier};
 use crate::Global;
 use crate::progress::Progress;
@@ -52,6 +52,8 @@ pub(super) struct Import {
     #[arg(long)]
     changes: bool,
     #[command(flatten)]
+    pub(super) leaving: Leaving,
+    #[command(flatten)]
     pub(super) consent: Consent,
     /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
     #[arg(long)]
@@ -76,7 +78,9 @@ impl Import {
             (self.same_people, " --same-people"),
             (self.new_people, " --new-people"),
         ];
-        self.sheet.arguments() + &String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1))
+        self.sheet.arguments()
+            + &self.leaving.argument()
+            + &String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1))
     }
 
     /// A dry run shows the rows that the importer is to vouch for, so it takes that as done.
@@ -90,7 +94,7 @@ pub(super) async fn create(
     Create { mut sheet, wait }: Create,
     global: &Global,
 ) -> anyhow::Result<()> {
-    let members = sheet.read(Ask::Always)?;
+    let members = sheet.read()?;
     let session = Session::open(global, &wait).await?;
     eprintln!("{PUBLIC}");
     let (treasury, plan) = session
@@ -172,6 +176,10 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         }
         return notes.print(global);
     };
+    // The rest of an approved import may have fewer removals left than were stated.
+    if !plan.is_resumed() {
+        args.leaving.check(plan.review(), args.consent.dry_run)?;
+    }
     review::note_import(&plan, &mut notes);
     if args.consent.dry_run {
         review::describe(plan.review(), usize::MAX, &mut notes.text);

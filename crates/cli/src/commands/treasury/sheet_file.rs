@@ -1,16 +1,19 @@
-//! The sheet that `create` and `import` are given, its options, and the question for its totals.
+//! The sheet that `create` and `import` are given, its options, and the counts that come with it.
 
-use std::io::{self, BufRead, IsTerminal};
 use std::path::PathBuf;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::sheet::changes::{self, Wished};
-use marrowgate_treasury::sheet::{self, Mistake, Options, SheetErrors, Stated};
-use marrowgate_treasury::{Former, IdSet, Roster, Totals};
+use marrowgate_treasury::sheet::{self, Mistake, Options, SheetErrors};
+use marrowgate_treasury::{Former, IdSet, Review, Roster, RowChange, Totals};
 
+use super::table_file::{self, SkipRows};
+use crate::ask;
 use crate::show::quoted;
+
+/// How many rows a refusal names.
+const ROWS_NAMED: usize = 10;
 
 #[derive(clap::Args)]
 pub(super) struct Sheet {
@@ -29,107 +32,110 @@ pub(super) struct Sheet {
     /// The worksheet to read, if several list members
     #[arg(long, value_name = "NAME")]
     worksheet: Option<String>,
-    /// How many members there are, by your own records. A sheet with another count is refused
+    #[command(flatten)]
+    skip: SkipRows,
+    /// How many members the register is to have, by your own records. It is needed, and a terminal asks
     #[arg(long, value_name = "N")]
     members: Option<u64>,
-    /// The sum of their shares. A sheet that can be read in two ways needs both totals
+    /// The sum of their shares, which is needed too. A sheet that does not match both is refused
     #[arg(long, value_name = "S")]
     total_shares: Option<u128>,
-    /// The ids of the register's members, if the sheet has rows without an address.
+    /// The ids of the register's members, if the sheet has one that no joiner could get.
     #[arg(skip)]
     present: Arc<IdSet>,
 }
 
-/// When to ask, on a terminal, for the totals that were not given.
-#[derive(Clone, Copy)]
-pub(super) enum Ask {
-    /// Some slips leave a sound sheet, and a new treasury has no earlier register to show them.
-    Always,
-    /// Only if the sheet can be read in two ways.
-    InDoubt,
-}
-
 impl Sheet {
-    /// The members. The totals that are typed in answer are kept, as if they had been options.
-    pub(super) fn read(&mut self, ask: Ask) -> anyhow::Result<Roster> {
-        let is_terminal = io::stdin().is_terminal() && io::stderr().is_terminal();
-        self.read_asking(ask, is_terminal.then(|| io::stdin().lock()))
+    /// The members, who match the stated totals.
+    pub(super) fn read(&mut self) -> anyhow::Result<Roster> {
+        self.require_totals()?;
+        self.named(self.read_members(&[])?)
     }
 
-    /// The same for an import, where a row with no address may be that of a `present` member.
+    /// The same for an import, where an id such as `Nan` may be that of a `present` member.
     pub(super) async fn read_for_import(
         &mut self,
         present: impl AsyncFnOnce() -> anyhow::Result<IdSet>,
     ) -> anyhow::Result<Roster> {
+        self.require_totals()?;
+        let is_unfit_for_a_joiner =
+            |mistake: &Mistake| matches!(mistake, Mistake::NoId(_) | Mistake::Placeholder(_));
         match self.read_members(&[])? {
-            Ok(members) => return Ok(members),
-            Err(SheetErrors::Doubtful(doubts)) if doubts.may_be_of_present_members() => {
-                self.present = present().await?.into();
-            }
+            // A pipe can be read only once.
             Err(SheetErrors::BadRows(rows))
-                if rows
-                    .iter()
-                    .any(|it| matches!(it.mistake, Mistake::NoId(_) | Mistake::Placeholder(_))) =>
+                if self.path.metadata().is_ok_and(|it| it.is_file())
+                    && rows.iter().any(|it| is_unfit_for_a_joiner(&it.mistake)) =>
             {
                 self.present = present().await?.into();
+                self.read()
             }
-            Err(_) => {}
+            read => self.named(read),
         }
-        self.read(Ask::InDoubt)
     }
 
-    fn read_asking(&mut self, ask: Ask, terminal: Option<impl BufRead>) -> anyhow::Result<Roster> {
-        // A pipe can be read only once.
-        let is_pipe = self.path.metadata().is_ok_and(|it| !it.is_file());
-        let piped = is_pipe.then(|| self.bytes()).transpose()?;
-        let read = |sheet: &Self| match &piped {
-            Some(bytes) => Ok(sheet::read_with(bytes, &sheet.options(), &[])),
-            None => sheet.read_members(&[]),
-        };
-        let members = read(self)?;
-        let Some(mut terminal) = terminal.filter(|_| !self.options().stated.is_complete()) else {
-            return self.named(members);
-        };
-        match (members, ask) {
-            (Ok(_), Ask::Always) => {}
-            (Err(SheetErrors::Doubtful(doubts)), _) => {
-                eprintln!("The sheet can be read in two ways:{doubts}");
-            }
-            (members, _) => return self.named(members),
+    /// The rows of a sheet that has only changes. Check their plan with [`Self::check_totals`].
+    pub(super) fn read_changes(&mut self) -> anyhow::Result<Vec<Wished>> {
+        self.require_totals()?;
+        let bytes = std::fs::read(&self.path).with_context(|| self.unreadable())?;
+        self.named(changes::read(&bytes, &self.options()))
+    }
+
+    /// Asks for the totals that were not given. The answers are kept, as if they had been options.
+    fn require_totals(&mut self) -> anyhow::Result<()> {
+        if self.members.is_some() && self.total_shares.is_some() {
+            return Ok(());
         }
-        eprintln!("To check the sheet, give its totals from your own records.");
+        self.path.metadata().with_context(|| self.unreadable())?;
+        ensure!(
+            ask::is_possible(),
+            "nothing was sent: every sheet needs its control totals, since only they show some slips. \
+             Add --members N --total-shares S, with what the register is to have afterwards. Take them \
+             from your own records, and not from the sheet"
+        );
+        eprintln!("To check the sheet, say from your own records what the register is to have.");
         if self.members.is_none() {
-            self.members = Some(answer("Number of members", &mut terminal)?);
+            self.members = Some(ask::number("Number of members")?);
         }
         if self.total_shares.is_none() {
-            self.total_shares = Some(answer("Total of their shares", &mut terminal)?);
+            self.total_shares = Some(ask::number("Total of their shares")?);
         }
-        self.named(read(self)?)
-    }
-
-    /// The rows of a sheet that has only changes.
-    pub(super) fn read_changes(&self) -> anyhow::Result<Vec<Wished>> {
-        self.named(changes::read(&self.bytes()?, &self.options()))
-    }
-
-    pub(super) fn states_members(&self) -> bool {
-        self.members.is_some()
-    }
-
-    pub(super) fn states_total_shares(&self) -> bool {
-        self.total_shares.is_some()
-    }
-
-    /// Fails unless the register would have the totals that were stated, once the changes are made.
-    pub(super) fn check_totals(&self, after: Totals) -> anyhow::Result<()> {
-        let Totals { members, shares } = after;
-        ensure!(
-            self.members.is_none_or(|it| it == members)
-                && self.total_shares.is_none_or(|it| it == shares),
-            "nothing was sent: you stated {}, but these changes would leave {members} members with {shares} shares",
-            self.options().stated
-        );
         Ok(())
+    }
+
+    /// Fails unless the `review` of the `wished` changes leaves the register with the stated totals.
+    pub(super) fn check_totals(&self, review: &Review, wished: &[Wished]) -> anyhow::Result<()> {
+        let (stated, Totals { members, shares }) = (self.options().stated, review.after);
+        if stated == review.after {
+            return Ok(());
+        }
+        let line_of = |id: &str| wished.iter().find(|it| it.id == id).map_or(0, |it| it.line);
+        let suspects = review.rows.iter().filter_map(|row| match row {
+            RowChange::Added { new, .. } if members > stated.members => {
+                Some(format!("\n  line {}: {:?} would join", line_of(&new.id), new.id))
+            }
+            RowChange::Changed { old, new }
+                if members == stated.members
+                    && shares < stated.shares
+                    && new.shares < old.shares =>
+            {
+                Some(format!(
+                    "\n  line {}: {:?} would be left with {} of their {} shares",
+                    line_of(&new.id),
+                    new.id,
+                    new.shares,
+                    old.shares
+                ))
+            }
+            _ => None,
+        });
+        bail!(
+            "nothing was sent: you stated {} members with {} shares, but these changes would leave \
+             {members} members with {shares} shares{}\nA row gives all of a member's shares. {}",
+            stated.members,
+            stated.shares,
+            String::from_iter(suspects.take(ROWS_NAMED)),
+            table_file::HOW_TO_SKIP
+        )
     }
 
     /// Fails with the lines of the rows that have one of these addresses.
@@ -145,6 +151,7 @@ impl Sheet {
             ("address-column", &self.address_column),
             ("shares-column", &self.shares_column),
             ("worksheet", &self.worksheet),
+            ("skip-rows", &self.skip.as_given()),
             ("members", &self.members.map(|it| it.to_string())),
             ("total-shares", &self.total_shares.map(|it| it.to_string())),
         ] {
@@ -154,62 +161,80 @@ impl Sheet {
     }
 
     fn read_members(&self, retired: &[Former]) -> anyhow::Result<Result<Roster, SheetErrors>> {
-        sheet::read_file(&self.path, &self.options(), retired)
-            .with_context(|| format!("cannot read {}", self.path.display()))
+        sheet::read_file(&self.path, &self.options(), retired).with_context(|| self.unreadable())
     }
 
-    fn bytes(&self) -> anyhow::Result<Vec<u8>> {
-        std::fs::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))
+    fn unreadable(&self) -> String {
+        format!("cannot read {}", self.path.display())
     }
 
     fn options(&self) -> Options {
         let columns = [&self.member_column, &self.address_column, &self.shares_column];
-        let stated = Stated { members: self.members, total_shares: self.total_shares };
-        let (worksheet, present) = (self.worksheet.clone(), self.present.clone());
-        Options { columns: columns.map(Clone::clone), worksheet, stated, present }
+        let stated = self.members.zip(self.total_shares);
+        let (members, shares) = stated.expect("the totals are required before the sheet is read");
+        Options {
+            columns: columns.map(Clone::clone),
+            worksheet: self.worksheet.clone(),
+            skipped: self.skip.lines.clone(),
+            stated: Totals { members, shares },
+            present: self.present.clone(),
+        }
     }
 
     pub(super) fn named<T>(&self, read: Result<T, SheetErrors>) -> anyhow::Result<T> {
-        read.with_context(|| format!("nothing was sent, because of {}", self.path.display()))
+        read.map_err(|error| table_file::refusal(&self.path, &error))
     }
 }
 
-/// Asks until the answer is a number.
-fn answer<T: FromStr>(question: &str, terminal: &mut impl BufRead) -> anyhow::Result<T> {
-    loop {
-        eprint!("{question}: ");
-        let mut line = String::new();
-        terminal.read_line(&mut line)?;
-        match line.trim() {
-            "" => bail!("nothing was sent, because the totals were not given"),
-            text => match text.parse() {
-                Ok(number) => return Ok(number),
-                Err(_) => eprintln!("Type a whole number, with digits only."),
-            },
+/// How many members an import removes. The totals miss a mistyped id, which removes one and adds one.
+#[derive(clap::Args, Clone, Copy)]
+pub(super) struct Leaving {
+    /// How many members leave, by your own records. It is needed if any do, and a terminal asks
+    #[arg(long, value_name = "N")]
+    leaving: Option<u64>,
+}
+
+impl Leaving {
+    /// Fails unless `review` removes as many as were stated. A dry run need not state any.
+    pub(super) fn check(&mut self, review: &Review, is_dry_run: bool) -> anyhow::Result<()> {
+        let leavers = || {
+            review.rows.iter().filter_map(|row| match row {
+                RowChange::Removed(old) => Some(format!("{:?}", old.id)),
+                _ => None,
+            })
+        };
+        let removed = review.rows.counts().removed;
+        if self.leaving.is_none() && (removed == 0 || is_dry_run) {
+            return Ok(());
+        } else if self.leaving.is_none() && ask::is_possible() {
+            self.leaving = Some(ask::number("How many members leave, by your own records")?);
         }
+        if self.leaving == Some(removed) {
+            return Ok(());
+        }
+        let names = Vec::from_iter(leavers().take(ROWS_NAMED)).join(", ");
+        let names = if removed == 0 { names } else { format!(", such as {names}") };
+        match self.leaving {
+            Some(stated) => bail!(
+                "nothing was sent: you stated that {stated} members leave, but the sheet removes \
+                 {removed}{names}. Look for missing rows and mistyped ids"
+            ),
+            None => bail!(
+                "nothing was sent: the sheet removes members{names}. Add --leaving N, with how many \
+                 leave by your own records. --dry-run shows every row"
+            ),
+        }
+    }
+
+    /// The words that state the same to another command.
+    pub(super) fn argument(self) -> String {
+        self.leaving.map(|count| format!(" --leaving={count}")).unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::Address;
-
     use super::*;
-
-    fn plain(path: PathBuf) -> Sheet {
-        let (member_column, address_column, shares_column, worksheet, members, total_shares) =
-            Default::default();
-        Sheet {
-            path,
-            member_column,
-            address_column,
-            shares_column,
-            worksheet,
-            members,
-            total_shares,
-            present: Arc::default(),
-        }
-    }
 
     #[test]
     fn the_command_that_resumes_an_import_reads_the_sheet_as_the_first_did() {
@@ -219,30 +244,12 @@ mod tests {
             address_column: Some("Wallet".into()),
             shares_column: Some("Shares 2027".into()),
             worksheet: Some("B".into()),
+            skip: SkipRows { lines: ["4", "9-11"].map(|it| it.parse().unwrap()).into() },
             members: Some(2),
             total_shares: Some(30),
             present: Arc::default(),
         };
-        let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B --members=2 --total-shares=30";
+        let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B --skip-rows=4,9-11 --members=2 --total-shares=30";
         assert_eq!(sheet.arguments(), words);
-    }
-
-    #[test]
-    fn on_a_terminal_create_always_asks_for_the_totals_and_import_only_in_doubt() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let shares = |cell: &str, ask, typed: Option<&str>| {
-            let text = format!("member;address;shares\na;{};{cell}\n", Address([1; 32]));
-            std::fs::write(&file, text).unwrap();
-            let members = plain(file.path().into()).read_asking(ask, typed.map(str::as_bytes));
-            members.map(|members| members.member(0).shares).ok()
-        };
-        assert_eq!(shares("7", Ask::Always, Some("one\n1\n7\n")), Some(7));
-        assert_eq!(shares("7", Ask::Always, Some("1\n8\n")), None);
-        assert_eq!(shares("7", Ask::Always, Some("\n")), None);
-        assert_eq!(shares("7", Ask::Always, None), Some(7));
-        assert_eq!(shares("7", Ask::InDoubt, Some("")), Some(7));
-        assert_eq!(shares("7.000", Ask::InDoubt, Some("1\n7\n")), Some(7));
-        assert_eq!(shares("7.000", Ask::InDoubt, Some("1\n7000\n")), Some(7_000));
-        assert_eq!(shares("7.000", Ask::InDoubt, None), None);
     }
 }

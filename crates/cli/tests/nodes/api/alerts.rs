@@ -12,7 +12,11 @@ fn a_tally_that_gives_way_to_a_payout_is_not_counted_for_the_alerts() {
     let row = |id: u32| format!("m{id},{},1\n", Address(Hash::of(&id.to_le_bytes()).0));
     let sheet = format!("member,address,shares\n{}", (0..10_000).map(row).collect::<String>());
     std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
-    let fund = net.json("treasury create sheet.csv")["treasury"].as_str().unwrap().to_owned();
+    let fund =
+        net.json("treasury create sheet.csv --members 10000 --total-shares 10000")["treasury"]
+            .as_str()
+            .unwrap()
+            .to_owned();
     net.json(&format!("transfer {fund} 10"));
     net.json(&format!("treasury ballot open {fund} --id agm Merge?"));
     net.json(&format!("treasury ballot close {fund} --id agm"));

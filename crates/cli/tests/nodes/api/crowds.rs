@@ -122,7 +122,8 @@ fn a_stream_for_an_address_lists_what_contracts_pay_it() {
         let rows = others.chain([(0, member)]).map(|(id, address)| format!("m{id},{address},1\n"));
         let sheet = format!("member,address,shares\n{}", rows.collect::<String>());
         std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
-        let fund = net.json("treasury create sheet.csv")["treasury"].as_str().unwrap().to_owned();
+        let create = format!("treasury create sheet.csv --members {count} --total-shares {count}");
+        let fund = net.json(&create)["treasury"].as_str().unwrap().to_owned();
         run(format!("transfer {fund} 600"));
         fund
     });

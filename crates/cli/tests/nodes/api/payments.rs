@@ -32,7 +32,7 @@ fn word_after<'a>(ran: &'a Ran, words: &str) -> &'a str {
 pub(super) fn new_treasury(net: &Network) -> serde_json::Value {
     let sheet = format!("member,address,shares\na,{},1\n", user(1).address());
     std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
-    net.json("treasury create sheet.csv")
+    net.json("treasury create sheet.csv --members 1 --total-shares 1")
 }
 
 /// A producer, and a follower that has just been cut off from it.

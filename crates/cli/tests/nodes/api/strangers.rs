@@ -156,8 +156,9 @@ async fn an_unreserved_payout_stays_ahead_of_later_calls_that_do_not_outbid_it()
     let mut sheet = String::from("member,address,shares\n");
     (1..=MEMBERS).map(member).for_each(|it| writeln!(sheet, "{},{},1", it.id, it.address).unwrap());
     std::fs::write(net.dir.path().join("members.csv"), sheet).unwrap();
-    let fund: Address =
-        serde_json::from_value(net.json("treasury create members.csv")["treasury"].take()).unwrap();
+    let create =
+        format!("treasury create members.csv --members {MEMBERS} --total-shares {MEMBERS}");
+    let fund: Address = serde_json::from_value(net.json(&create)["treasury"].take()).unwrap();
     net.send(pay(fund, 100_000_000_000)).await;
     net.send(Action::Unreserve { contract: fund }).await;
     let stranger = Stranger::new(&net).await;

@@ -17,7 +17,11 @@ impl Coop {
     fn open() -> Self {
         let office = Office::open();
         std::fs::write(office.dir().join("members.csv"), SHEET).unwrap();
-        office.refuses("ann", "treasury create members.csv", "--members N --total-shares S");
+        office.refuses(
+            "ann",
+            "treasury create members.csv --members 4",
+            "--members N --total-shares S",
+        );
         let created =
             office.run("ann", "treasury create members.csv --members 4 --total-shares 10");
         let treasury = created["treasury"].as_str().unwrap().to_owned();
@@ -236,7 +240,8 @@ fn a_blank_keeps_its_members_address_and_a_return_or_a_changed_id_must_be_stated
     let totals = "--members 3 --total-shares 3";
     let import =
         |rows: &str| format!("{} {totals}", coop.import(&format!("member,address,shares\n{rows}")));
-    office.refuses("ann", &coop.import("member,shares\n001,1\n003,1\n9,1\n5,1\n"), "--members");
+    let uncounted = coop.import("member,shares\n001,1\n003,1\n9,1\n5,1\n") + " --members 4";
+    office.refuses("ann", &uncounted, "--members N --total-shares S");
     office.refuses(
         "ann",
         &import("001,,1\n002,,1\n9,,1\n"),

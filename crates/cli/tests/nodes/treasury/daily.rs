@@ -74,11 +74,7 @@ fn what_must_fail_is_refused_when_it_is_proposed() {
         ("m00001,,\"1,200\"".into(), "line 2: shares \"1,200\" may have"),
         ("m00001,,+5".into(), "line 2: shares \"+5\" look like a change"),
         ("m00001,,1,200".into(), "line 2: the row has more cells"),
-        ("m00001,,7\nErgebnis,,8".into(), "line 3: \"Ergebnis\" is no member"),
-        ("Ergebnis,,0".into(), "line 2: \"Ergebnis\" is no member"),
-        ("02-Jan,,7".into(), "line 2: \"02-Jan\" is no member"),
         ("n/a,new,7".into(), "line 2: \"n/a\" stands for a missing value"),
-        ("m00001,,7\nTotal,,7".into(), "line 3: this may be a row of totals"),
     ] {
         office.write("day.csv", &format!("member,address,shares\n{row}\n"));
         office.refuses("member", &import, why);
@@ -147,16 +143,23 @@ fn a_members_number_in_another_form_makes_no_new_member() {
 }
 
 #[test]
-fn a_joiner_with_an_id_of_another_kind_is_admitted_by_the_right_count() {
+fn only_the_stated_totals_tell_a_joiner_from_a_total() {
     let office = Office::on(Network::launch(1, 0, |_| ()));
     let import = format!("treasury import {} day.csv --changes", office.create(&members(5)));
-    office.write("day.csv", "member,shares\nm00001,7\nZoe,1\n");
-    office.refuses("ann", &format!("{import} --members 5"), "would leave 6 members");
-    assert_eq!(office.run("ann", &format!("{import} --members 6"))["added"], 1);
+    let stating = |members, shares| format!("{import} --members {members} --total-shares {shares}");
+    for label in ["Ergebnis", "Total", "2027", "m00027", "02-Jan"] {
+        office.write("day.csv", &format!("member,shares\nm00001,7\n{label},7\n"));
+        office.refuses("ann", &stating(5, 20), &format!("line 3: {label:?} would join"));
+        let skipping = format!("{} --skip-rows 3 --dry-run", stating(5, 20));
+        assert_eq!(office.run("ann", &skipping)["added"], 0);
+        assert_eq!(office.run("ann", &format!("{} --dry-run", stating(6, 27)))["added"], 1);
+    }
+    office.write("day.csv", "member,shares\nm00004,2\n");
+    office.refuses("ann", &stating(5, 17), "line 2: \"m00004\" would be left with 2 of their 5");
 }
 
 #[test]
-fn nor_does_it_replace_a_member_in_a_whole_sheet() {
+fn a_members_number_in_another_form_does_not_replace_them_in_a_whole_sheet() {
     let office = Office::on(Network::launch(1, 0, |_| ()));
     let mut all = members(2);
     (all[0].id, all[1].id) = ("1207".into(), "1208.0".into());

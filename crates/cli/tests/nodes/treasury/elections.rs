@@ -18,7 +18,8 @@ fn a_board_withdraws_a_mistake_and_members_elect_two_of_two_thousand() {
     office.refuses("member", &ballot("vote", "slip yes"), "withdrawn");
 
     let names = String::from_iter((1..=2_000).map(|at| format!("Name-{at},North\n")));
-    let rules = "--candidates all.csv --seats 2 --one-member-one-vote --quorum 10%";
+    let rules =
+        "--candidates all.csv --candidate-count 2000 --seats 2 --one-member-one-vote --quorum 10%";
     let open = ballot("open", &format!("board Whom? {rules}"));
     office.write("all.csv", &format!("candidate,region\n{names}name-7,South\n"));
     office.refuses("ann", &open, "line 2002: \"name-7\" is also on line 8");
@@ -28,10 +29,11 @@ fn a_board_withdraws_a_mistake_and_members_elect_two_of_two_thousand() {
     office.refuses("ann", &open, "line 2: this row stands above the header");
     for total in ["Total", "Grand total:", "Total candidates: 2"] {
         office.write("all.csv", &format!("candidate\nAda\nSuma Rao\n{total}\n"));
-        office.refuses("ann", &open, "mistakes:\n  line 4: ");
+        office.refuses("ann", &open.replace("2000", "2"), "rows\n  line 4: ");
     }
     office.write("all.csv", "candidate\nAda\nBen\n");
-    office.refuses("ann", &open.replace("--seats 2", "--seats 3"), "more seats than");
+    office.refuses("ann", &open.replace("--candidate-count 2000", ""), "Add --candidate-count N");
+    office.refuses("ann", &open.replace("2000 --seats 2", "2 --seats 3"), "more seats than");
     office.write("all.csv", &format!("candidate,region\n{names}"));
     office.refuses("member", &open, "only an officer");
     let proposed = office.run("ann", &open);
