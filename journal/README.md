@@ -98,6 +98,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [what-an-acknowledgement-promises](what-an-acknowledgement-promises.md) | What can a node promise when it accepts a transaction or a cancel? |
 | [nonces-in-clients](nonces-in-clients.md) | How do two programs with one key avoid each other's nonces? |
 | [paying-once](paying-once.md) | How can a payment's command be run again safely? |
+| [emptying-payments](emptying-payments.md) | Why does a payment of the whole balance need a name? |
 | [payment-names](payment-names.md) | Why does every payment have a plain name? |
 | [freshness](freshness.md) | How does a node know that its answer is not stale? |
 | [cursors](cursors.md) | How does a cursor name its block, so that a restore skips nothing? |

@@ -6,6 +6,6 @@
 
 **Cause.** Such a payment cannot afford a mark, so it takes a drawn name, which no other machine can look up. The same holds for a member whose sponsor does not pay.
 
-**Why it stays open.** Without a mark, two machines that use the series' name sign the same bytes, and both report one payment (F1905). Asking for `--id` would end both faults, but breaks each script that empties a key by the documented fee, even on its first run.
+**Fix.** Such a payment [needs a name](../emptying-payments.md).
 
-**Test.** [`api/keys_sweep_is_repeated_elsewhere`](../../tests/regression/cases/api/keys_sweep_is_repeated_elsewhere.py), which is expected to fail.
+**Test.** [`api/keys_sweep_is_repeated_elsewhere`](../../tests/regression/cases/api/keys_sweep_is_repeated_elsewhere.py).

@@ -201,16 +201,13 @@ impl Session<'_> {
 
     /// Signs a payment whose name has just been made up. Another machine may have made up the same,
     /// so the mark is drawn: each then has its own transaction, and learns whether that was made.
-    pub(super) async fn sign_under_new_name(
+    ///
+    /// A transfer of nothing to the sender goes without, since it would read as a stub.
+    pub(super) fn sign_under_new_name(
         &self,
         name: &str,
         action: Action,
     ) -> anyhow::Result<Transaction> {
-        self.sign_with_mark(nonce_of(name), drawn_mark()?, action).await
-    }
-
-    /// The same, with the mark whatever the sender holds, unless it would then read as a stub.
-    pub(super) fn sign_marked(&self, name: &str, action: Action) -> anyhow::Result<Transaction> {
         let mark = (action != self.stub_action()).then(drawn_mark).transpose()?;
         Ok(self.signer.sign_until(nonce_of(name), mark, action)?)
     }
@@ -240,8 +237,8 @@ impl Session<'_> {
         self.sign_with_mark(nonce, mark, action).await
     }
 
-    /// The mark costs two units. A transfer that empties its account goes without, and cannot be
-    /// made twice in any case. So does one that would read as a stub, and that moves nothing.
+    /// The mark costs two units. A transfer that empties its account goes without, since its
+    /// name keeps it from being made twice. So does one that would read as a stub, and that moves nothing.
     async fn sign_with_mark(
         &self,
         nonce: Nonce,
@@ -264,9 +261,13 @@ impl Session<'_> {
     async fn lacks(&self, amount: Amount, units: Units) -> bool {
         let fee = self.params.unit_price.checked_times(units + NONCE_WORD_UNITS);
         let needed = fee.and_then(|fee| fee.checked_add(amount));
+        self.seen_balance().await.is_some_and(|it| needed.is_none_or(|needed| it < needed))
+    }
+
+    /// The sender's balance, if a node shows it soon. That node need not be current.
+    pub(super) async fn seen_balance(&self) -> Option<Amount> {
         let client = self.client.at(Level::Confirmed).allow_stale();
-        let account = timeout(MARK_TIME, client.account(self.signer.address())).await;
-        matches!(account, Ok(Ok(it)) if needed.is_none_or(|needed| it.balance < needed))
+        Some(timeout(MARK_TIME, client.account(self.signer.address())).await.ok()?.ok()?.balance)
     }
 
     /// Follows `user`, which has a nonce of `name`, if it is that name's payment on these terms.

@@ -5,22 +5,25 @@
 //! one. It keeps a [note](super::notes) until it has shown the outcome. It pays nothing while a like
 //! payment has a note, or was lately sent from another machine. The user then says which they mean, by
 //! giving that payment's name or a new one.
+//!
+//! Such a payment carries a drawn mark, so that no two commands sign the same transaction. The mark has a
+//! fee, which a payment that empties its account cannot spare. That one needs a name from its user.
 
 use std::fmt::Display;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
-use marrowgate_client::api::{ErrorCode, Level, TransactionInfo};
-use marrowgate_client::{Client, Error, NonceUse, most_fees};
-use marrowgate_treasury::{check_label, check_title};
-use marrowgate_types::{Action, NONCE_WORD_UNITS, Nonce, Transaction};
+use anyhow::{Context, anyhow, bail, ensure};
+use marrowgate_client::api::{Level, TransactionInfo};
+use marrowgate_client::{Error, NonceUse, most_fees};
+use marrowgate_treasury::{check_label, check_new_name, check_title};
+use marrowgate_types::{Action, NONCE_WORD_UNITS, Nonce, Transaction, Units};
 use serde_json::json;
 
 use super::named::{has_lost_its_nonce, is_cancel, paid_nothing};
 use super::notes::{Intent, Note, Noted, Payment};
-use super::series::{drawn_name, sent_elsewhere};
+use super::series::sent_elsewhere;
 use super::{Session, Until};
-use crate::show;
+use crate::{ask, show};
 
 /// How long a node that is not current may keep a command from naming the earlier payment.
 const LOOK_PATIENCE: Duration = Duration::from_secs(3);
@@ -53,6 +56,29 @@ pub(crate) fn parse_title(title: &str) -> Result<String, String> {
     check_title(title).map(|()| title.into()).map_err(|why| format!("a title {why}"))
 }
 
+fn ask_for_name() -> anyhow::Result<String> {
+    const WHY: &str =
+        "a payment that empties its account needs a name, so that no rerun can pay it again";
+    ensure!(
+        ask::is_possible(),
+        "nothing was sent: {WHY}. Add --id NAME, and give the same name whenever you mean this payment"
+    );
+    eprintln!("Here {WHY}.");
+    ask::until_valid("Name of this payment, as for --id", |name| {
+        check_new_name(name).map(|()| name.into()).map_err(|why| format!("an id {why}"))
+    })
+}
+
+/// A payment that a command has made or found, and has yet to print.
+pub(crate) struct Paid {
+    pub(crate) name: String,
+    pub(crate) info: TransactionInfo,
+    /// Whether an earlier command sent it.
+    pub(crate) sent_before: bool,
+    title: Option<String>,
+    may_have_stub: bool,
+}
+
 /// A payment whose command was given no name.
 pub(crate) struct Unnamed {
     /// The name that was made up for it.
@@ -66,64 +92,57 @@ impl Session<'_> {
     /// gives its units if it has to be sent.
     pub(crate) async fn pay(
         &self,
-        NameArgs { id, title }: NameArgs,
+        name: NameArgs,
         words: String,
         terms: Action,
         complete: impl AsyncFnOnce(Action) -> anyhow::Result<Action>,
     ) -> anyhow::Result<()> {
-        let may_have_stub = id.is_some() && matches!(terms, Action::Transfer { .. });
-        let (name, (info, sent_before)) = match id {
-            Some(name) => {
-                self.take_over_note(words.clone(), &name).await?;
-                let sent = self.send_named(&name, terms, complete).await?;
-                self.take_over_place(self.intent(words).await?, &name, &sent.0);
-                (name, sent)
-            }
-            None => {
-                let mut is_no_rerun = false;
-                let next = async |intent: &Intent, shown| {
-                    let name;
-                    (name, is_no_rerun) = self.next_name(intent, shown).await?;
-                    Ok(name)
-                };
-                let mut unnamed = self.unnamed(words, title.clone(), next).await?;
-                let action = complete(terms).await?;
-                let mut transaction =
-                    self.sign_under_new_name(&unnamed.name, action.clone()).await?;
-                if transaction.body().expires.is_none() {
-                    let marked = self.sign_marked(&unnamed.name, action.clone())?;
-                    if self.may_be_sponsored(&marked).await {
-                        transaction = marked;
-                    }
-                }
-                // Any other that empties its account has no mark, so only its name can make it this command's own.
-                // But only the series' nonce protects from a like payment that the node has not shown.
-                let is_unmarked = transaction.body().expires.is_none();
-                let current = self.client.at(Level::Confirmed);
-                if is_unmarked
-                    && is_no_rerun
-                    && self.can_afford(&current, &action).await == Some(true)
-                {
-                    let name = drawn_name()?;
-                    let drawn = self.sign_under_new_name(&name, action).await?;
-                    // The node may only now have caught up with a deposit.
-                    if drawn.body().expires.is_none() {
-                        (unnamed.name, transaction) = (name, drawn);
-                    }
-                } else if is_unmarked
-                    && (self.signer.address().as_member().is_some()
-                        || self.can_afford(&current.allow_stale(), &action).await == Some(false))
-                {
-                    // The sponsor may pay for the mark, or the deposit without which nothing is paid at all.
-                    transaction = self.sign_marked(&unnamed.name, action)?;
-                }
-                if transaction.body().expires.is_none() {
-                    self.refuse_if_sent(&unnamed.name, transaction.body().nonce).await?;
-                }
-                let name = unnamed.name.clone();
-                (name, (self.send_unnamed(unnamed, transaction, self.args.wait).await?, false))
-            }
-        };
+        self.report_paid(self.make_payment(name, words, terms, complete).await?).await
+    }
+
+    /// The same without printing it.
+    pub(crate) async fn make_payment(
+        &self,
+        NameArgs { id, title }: NameArgs,
+        words: String,
+        terms: Action,
+        complete: impl AsyncFnOnce(Action) -> anyhow::Result<Action>,
+    ) -> anyhow::Result<Paid> {
+        if let Some(name) = id {
+            return self.pay_named(name, title, words, terms, complete).await;
+        }
+        // This comes first, since the rerun of a payment may be what would empty the account.
+        let next = async |intent: &Intent, shown| self.next_name(intent, shown).await;
+        let unnamed = self.unnamed(words.clone(), title.clone(), next).await?;
+        let (name, action) = (unnamed.name.clone(), complete(terms.clone()).await?);
+        let transaction = self.sign_under_new_name(&name, action.clone())?;
+        if self.empties_account(&transaction).await? {
+            return self
+                .pay_named(ask_for_name()?, title, words, terms, async |_| Ok(action))
+                .await;
+        }
+        let info = self.send_unnamed(unnamed, transaction, self.args.wait).await?;
+        Ok(Paid { name, info, sent_before: false, title, may_have_stub: false })
+    }
+
+    async fn pay_named(
+        &self,
+        name: String,
+        title: Option<String>,
+        words: String,
+        terms: Action,
+        complete: impl AsyncFnOnce(Action) -> anyhow::Result<Action>,
+    ) -> anyhow::Result<Paid> {
+        let may_have_stub = matches!(terms, Action::Transfer { .. });
+        self.take_over_note(words.clone(), &name).await?;
+        let (info, sent_before) = self.send_named(&name, terms, complete).await?;
+        self.take_over_place(self.intent(words).await?, &name, &info);
+        Ok(Paid { name, info, sent_before, title, may_have_stub })
+    }
+
+    /// Prints the payment, and fails if that has.
+    pub(crate) async fn report_paid(&self, paid: Paid) -> anyhow::Result<()> {
+        let Paid { name, info, sent_before, title, may_have_stub } = paid;
         let mut text = show::transaction(&info, self.params.decimals);
         let name_fee = match may_have_stub && info.status.has_ended() {
             true => self.fee_of_stub(&name, &info).await,
@@ -141,21 +160,17 @@ impl Session<'_> {
         self.report_as(&info, extra, text)
     }
 
-    /// Fails if `nonce` is used, or no node says what it knows of it. A payment without a mark may be that very transaction.
-    async fn refuse_if_sent(&self, name: &str, nonce: Nonce) -> anyhow::Result<()> {
-        let client = self.client.allow_stale().with_patience(Duration::ZERO);
-        let standing = match client.nonce_use(self.signer.address(), nonce).await {
-            Ok(NonceUse::Unused) => return Ok(()),
-            // A node that is not current says this of a nonce that it has not seen used.
-            Err(error) if error.code() == Some(ErrorCode::NotReady) => return Ok(()),
-            Err(error) => bail!(
-                "nothing was sent, because no node tells whether this was paid before ({error}): \
-                 try again later, or give --id and a new name"
-            ),
-            Ok(NonceUse::By(user)) => format!("{}: {}", user.id, show::standing(&user)),
-            Ok(NonceUse::Forgotten) => "before this node's history begins".into(),
-        };
-        bail!(sent_elsewhere(name, &standing))
+    /// Whether a node shows that the sender has just about what the payment costs, fees included.
+    ///
+    /// A wrong answer pays nothing twice. It asks for a name, or sends what the sender cannot afford.
+    async fn empties_account(&self, marked: &Transaction) -> anyhow::Result<bool> {
+        let (body, price) = (marked.body(), self.params.unit_price);
+        let plain = self.signer.sign_with(body.nonce, body.action.clone())?;
+        let amount = body.action.payment().map(|(_, amount)| amount).unwrap_or_default();
+        let left = self.seen_balance().await.and_then(|it| it.checked_sub(amount));
+        let fees =
+            most_fees(&plain, price, Units::ZERO)..=most_fees(marked, price, NONCE_WORD_UNITS);
+        Ok(left.is_some() && fees.contains(&left) && !self.may_be_sponsored(marked).await)
     }
 
     /// Whether the sender is a member, and no node shows at once that the sponsor would not pay for `transaction`.
@@ -165,13 +180,6 @@ impl Session<'_> {
         let fees = most_fees(transaction, self.params.unit_price, NONCE_WORD_UNITS);
         account.as_member().is_some()
             && !matches!(client.account_keys(account, None).await, Ok(it) if Some(it.sponsorship) < fees)
-    }
-
-    /// Whether the sender has the coins that `action` pays, if `client` can tell at once.
-    async fn can_afford(&self, client: &Client, action: &Action) -> Option<bool> {
-        let client = client.clone().with_patience(Duration::ZERO);
-        let amount = action.payment().map(|(_, amount)| amount).unwrap_or_default();
-        Some(client.account(self.signer.address()).await.ok()?.balance >= amount)
     }
 
     /// Begins a new payment. `name` makes up its name, given the last like payment whose

@@ -28,13 +28,6 @@ pub(super) fn is_made_up(name: &str) -> bool {
     })
 }
 
-/// A name that belongs to no series.
-pub(super) fn drawn_name() -> anyhow::Result<String> {
-    let mut random = [0; (INTENT_DIGITS + PLACE_DIGITS) / 2];
-    getrandom::fill(&mut random).map_err(anyhow::Error::msg)?;
-    Ok(format!("{START}{}", hex::encode(random)))
-}
-
 impl Intent {
     fn start_of_names(&self) -> String {
         format!("{START}{:.INTENT_DIGITS$}", self.stem())
@@ -62,8 +55,7 @@ pub(super) fn sent_elsewhere(name: &str, standing: &str) -> anyhow::Error {
 }
 
 impl Session<'_> {
-    /// The name of the next payment with `intent`, and whether the chain has shown that no other may be meant.
-    /// It is an error if one may.
+    /// The name of the next payment with `intent`. It is an error if an earlier one may be meant.
     ///
     /// A node that is not current may miss a payment, or not answer. The new payment then has that
     /// one's nonce, and so only one of the two is made. But the node must show that the place before is
@@ -72,7 +64,7 @@ impl Session<'_> {
         &self,
         intent: &Intent,
         last_shown: Option<Payment>,
-    ) -> anyhow::Result<(String, bool)> {
+    ) -> anyhow::Result<String> {
         let patient = self.client.allow_stale();
         let hasty = patient.clone().with_patience(Duration::ZERO);
         let ask = async |client: &Client, place| {
@@ -102,7 +94,7 @@ impl Session<'_> {
             {
                 next += 1;
             }
-            return Ok((intent.name_at(next), false));
+            return Ok(intent.name_at(next));
         };
         for place in (0..free).rev() {
             let name = intent.name_at(place);
@@ -135,7 +127,7 @@ impl Session<'_> {
                 _ => bail!(sent_elsewhere(&name, &standing)),
             }
         }
-        Ok((intent.name_at(free), true))
+        Ok(intent.name_at(free))
     }
 }
 

@@ -39,7 +39,10 @@ for run in "first", "second":
     if net.balance(account) < 20 * COIN:
         net.json("transfer", account, f"{20 - net.balance(account) / COIN:.6f}", "--id", run)
     os.environ["XDG_STATE_HOME"] = str(WORK / run)
-    reported += net.run("transfer", payee, "19.999945", key=key, api=api).returncode == 0
+    done = net.run("transfer", payee, "19.999945", key=key, api=api)
+    if "Add --id NAME" in done.stderr:
+        done = net.run("transfer", payee, "19.999945", "--id", run, key=key)
+    reported += done.returncode == 0
 paid = round(net.balance(payee) / (20 * COIN))
 assert paid == 2 or not CONTROL
 verdict(reported > paid, "two runs each reported a new payment, and one was made", "each report is true")

@@ -104,8 +104,14 @@ fn a_cancel_in_a_halt_says_that_it_may_lose_and_is_paid_from_what_it_frees() {
     net.introduce(shop);
     [1, 2].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
     block_on(net.until_cut_off(0));
-    let sent = net.json(&format!("transfer {shop} 99.999945 --key payer.json --wait none"));
-    let id = sent["id"].as_str().unwrap();
+    // All that the payer has. A command needs a name for that, which only a current node can look up.
+    let key = marrowgate_keyfile::read(&net.dir.path().join("payer.json")).unwrap();
+    let signer = marrowgate_client::Signer::new(net.devnet.genesis().chain(), key);
+    let sent = signer
+        .sign_with(marrowgate_types::Nonce(1 << 52), super::harness::pay(shop, 99_999_945))
+        .unwrap();
+    block_on(net.client(0).submit(std::slice::from_ref(&sent))).unwrap();
+    let id = sent.id();
     let cancel = net.run(&format!("cancel {id} --key payer.json --wait none"));
     assert!(cancel.succeeded && cancel.out.contains("may still lose"), "{}", cancel.err);
     net.devnet.start_all().unwrap();
