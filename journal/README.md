@@ -69,6 +69,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [elections](elections.md) | How did ballots gain seats, quorums and one vote for each member? |
 | [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
+| [checking-the-banks-file](checking-the-banks-file.md) | What must be confirmed, spelled and written before the next bank run closes? |
 | [lost-bank-runs](lost-bank-runs.md) | How is a bank run put back after a restore? |
 | [books](books.md) | Where do a treasury's books come from? |
 | [ids-with-two-readings](ids-with-two-readings.md) | What does a command do when an id may mean two people? |

@@ -6,6 +6,6 @@
 
 **Cause.** A closed run's draft shows that this machine wrote no file, but an export under another id says nothing of it.
 
-**Fix.** None has been tried yet.
+**Fix.** The draft stays until the file is there, and [no later run closes](../checking-the-banks-file.md) meanwhile.
 
-**Test.** [`treasury/run_without_a_file_goes_unnoticed`](../../tests/regression/cases/treasury/run_without_a_file_goes_unnoticed.py), which is expected to fail.
+**Test.** [`treasury/run_without_a_file_goes_unnoticed`](../../tests/regression/cases/treasury/run_without_a_file_goes_unnoticed.py).

@@ -111,9 +111,9 @@ pub enum Unfit {
          is two capitals, such as DE"
     )]
     BadAddress,
-    #[error("{0} is more than SEPA pays at once: cancel it, and have its member ask in parts")]
+    #[error("{0} is more than banks pay at once: cancel it, and have its member ask in parts")]
     TooLarge(String),
-    #[error("{0} has nothing that SEPA's letters can spell: write it in Latin letters")]
+    #[error("{0} cannot be spelled for a bank: write it in Latin letters, as its bank has it")]
     Unspellable(String),
     #[error("the account of {0} is a QR-IBAN, which is only for QR-bills: give the ordinary IBAN")]
     QrIban(String),
@@ -129,6 +129,8 @@ pub struct BankFile<'a> {
     pub key: String,
     /// Whether SEPA's payments and any others share a batch, as they did in the files of 0.4.0.
     pub is_one_batch: bool,
+    /// Whether names outside SEPA keep all their letters, as they did in the files of 0.5.0.
+    pub keeps_letters: bool,
     /// The day on which the bank should pay, as YYYY-MM-DD, if not that of the run.
     pub day: Option<&'a str>,
     /// The cooperative's own account.
@@ -164,23 +166,23 @@ impl BankFile<'_> {
         } else if !self.address.is_none_or(is_sound) {
             return Err(Unfit::BadAddress);
         }
-        let is_unspellable = |text| scheme::in_sepa_letters(text, 1).is_empty();
         let mut own_texts = self.address.into_iter().flatten().chain([&*self.payer.name]);
-        if self.has_sepa() && own_texts.any(is_unspellable) {
+        if !own_texts.all(scheme::can_spell) {
             return Err(Unfit::Unspellable("--payer, or a part of its address,".into()));
         }
         for payment @ (cash_out, to) in self.payments {
             let reference = || self.treasury.bank_reference(cash_out.number);
             let coins = cash_out.amount.to_coins(self.decimals);
-            let needs_address = !(self.payer.is_in_eea() && to.is_in_eea());
+            let is_sepa = self.is_sepa(payment);
+            let most_digits = scheme::most_whole_digits(is_sepa, self.payer, to);
+            let needs_address = is_sepa && !(self.payer.is_in_eea() && to.is_in_eea());
             if to.is_qr_iban() {
                 return Err(Unfit::QrIban(reference()));
-            } else if !self.is_sepa(payment) {
-            } else if is_unspellable(&to.name) {
+            } else if !scheme::can_spell(&to.name) {
                 return Err(Unfit::Unspellable(format!("the name for {}", reference())));
             } else if needs_address && self.address.is_none() {
                 return Err(Unfit::NoAddress(reference()));
-            } else if coins.find('.').unwrap_or(coins.len()) > scheme::SEPA_WHOLE_DIGITS {
+            } else if coins.find('.').unwrap_or(coins.len()) > most_digits {
                 return Err(Unfit::TooLarge(reference()));
             }
         }
@@ -189,6 +191,25 @@ impl BankFile<'_> {
 
     fn has_sepa(&self) -> bool {
         self.payments.iter().any(|it| self.is_sepa(it))
+    }
+
+    /// The name that the file gives the payee of `payment`.
+    pub fn written_name(&self, payment @ (_, to): &(CashOut, BankAccount)) -> String {
+        self.spelled(&to.name, MAX_NAME_CHARS, self.is_sepa(payment))
+    }
+
+    /// The name that it gives the payer.
+    pub fn written_payer(&self) -> String {
+        self.spelled(&self.payer.name, MAX_NAME_CHARS, self.has_sepa())
+    }
+
+    /// A name or a part of an address, for an element that takes at `most` so many characters.
+    fn spelled(&self, text: &str, most: usize, is_sepa: bool) -> String {
+        if self.keeps_letters && !is_sepa {
+            text.into()
+        } else {
+            scheme::in_basic_letters(text, most)
+        }
     }
 
     fn is_sepa(&self, (cash_out, to): &(CashOut, BankAccount)) -> bool {
@@ -219,7 +240,7 @@ impl BankFile<'_> {
             text(xml, "CreDtTm", &closed)?;
             text(xml, "NbOfTxs", &count)?;
             text(xml, "CtrlSum", &total)?;
-            words(xml, ("InitgPty/Nm", MAX_NAME_CHARS), &self.payer.name, self.has_sepa())
+            text(xml, "InitgPty/Nm", &self.written_payer())
         })?;
         let (sepa, others): (Vec<_>, _) =
             self.payments.iter().partition(|it| self.is_one_batch || self.is_sepa(it));
@@ -252,7 +273,7 @@ impl BankFile<'_> {
             let when =
                 if self.version == Version::Third { "ReqdExctnDt" } else { "ReqdExctnDt/Dt" };
             text(xml, when, day)?;
-            Self::party(xml, "Dbtr", self.payer, self.address, is_sepa)?;
+            self.party(xml, "Dbtr", self.payer, self.address, is_sepa)?;
             match (&self.payer.bic, self.payer.swiss_bank()) {
                 (Some(bic), _) => self.agent(xml, "Dbtr", bic)?,
                 (None, Some(bank)) => group(xml, "DbtrAgt/FinInstnId/ClrSysMmbId", |xml| {
@@ -284,11 +305,12 @@ impl BankFile<'_> {
         if let Some(bic) = &account.bic {
             self.agent(xml, "Cdtr", bic)?;
         }
-        Self::party(xml, "Cdtr", account, None, self.is_sepa(payment))?;
+        self.party(xml, "Cdtr", account, None, self.is_sepa(payment))?;
         text(xml, "RmtInf/Ustrd", &format!("Cash-out {reference}"))
     }
 
     fn party<W: Write>(
+        &self,
         xml: &mut Writer<W>,
         role: &str,
         of: &BankAccount,
@@ -296,11 +318,13 @@ impl BankFile<'_> {
         is_sepa: bool,
     ) -> io::Result<()> {
         group(xml, role, |xml| {
-            words(xml, ("Nm", MAX_NAME_CHARS), &of.name, is_sepa)?;
+            text(xml, "Nm", &self.spelled(&of.name, MAX_NAME_CHARS, is_sepa))?;
             let Some(parts) = address else { return Ok(()) };
             group(xml, "PstlAdr", |xml| {
                 let mut parts = ADDRESS.into_iter().zip(parts);
-                parts.try_for_each(|(element, part)| words(xml, element, part, is_sepa))
+                parts.try_for_each(|((name, most), part)| {
+                    text(xml, name, &self.spelled(part, most, is_sepa))
+                })
             })
         })?;
         text(xml, &format!("{role}Acct/Id/IBAN"), of.iban.electronic_str())
@@ -334,17 +358,6 @@ fn group<W: Write>(
     path.split('/').try_for_each(|name| xml.write_event(Event::Start(BytesStart::new(name))))?;
     content(xml)?;
     path.rsplit('/').try_for_each(|name| xml.write_event(Event::End(BytesEnd::new(name))))
-}
-
-/// Writes a name or a part of an address, into an element that takes at `most` so many characters.
-fn words<W: Write>(
-    xml: &mut Writer<W>,
-    (path, most): (&str, usize),
-    value: &str,
-    is_sepa: bool,
-) -> io::Result<()> {
-    let fitted = is_sepa.then(|| scheme::in_sepa_letters(value, most));
-    text(xml, path, fitted.as_deref().unwrap_or(value))
 }
 
 fn text<W: Write>(xml: &mut Writer<W>, path: &str, value: &str) -> io::Result<()> {

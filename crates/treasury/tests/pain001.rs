@@ -2,10 +2,13 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::LazyLock;
 
 use marrowgate_treasury::pain001::{BadAccount, BankAccount, BankFile, Unfit, Version};
 use marrowgate_treasury::{BankRun, CashOut, CashOutStage, NOBODY, Treasury};
 use marrowgate_types::Amount;
+use proptest::prelude::*;
+use proptest::sample::select;
 
 const ADDRESS: [&str; 4] = ["Mill Lane 1", "50667", "Cologne", "DE"];
 const SWISS: &str = "CH9300762011623852957";
@@ -65,6 +68,7 @@ fn each_version_is_valid_by_its_schema() {
             let mut xml = Vec::new();
             let file = BankFile {
                 is_one_batch: false,
+                keeps_letters: false,
                 version,
                 treasury,
                 run: &run,
@@ -96,6 +100,28 @@ fn cash_out(number: u64, amount: u128, currency: &str) -> CashOut {
     }
 }
 
+fn file_of<'a>(
+    payer: &'a BankAccount,
+    address: Option<[&'a str; 4]>,
+    payments: &'a [(CashOut, BankAccount)],
+) -> BankFile<'a> {
+    static RUN: LazyLock<BankRun> =
+        LazyLock::new(|| BankRun { id: "r".into(), first: 1, last: 9, seal: [0; 32], time_ms: 0 });
+    BankFile {
+        is_one_batch: false,
+        keeps_letters: false,
+        version: Version::Ninth,
+        treasury: Treasury { fund: NOBODY, register: NOBODY, ballots: NOBODY },
+        run: &RUN,
+        key: "1".into(),
+        day: None,
+        payer,
+        address,
+        payments,
+        decimals: 0,
+    }
+}
+
 /// The file that pays so many euros to each of the `payees`.
 fn checked(
     payer: &str,
@@ -117,18 +143,8 @@ fn checked_for(
     let account = |iban| BankAccount::new(name, iban, "").unwrap();
     let payments =
         (1..).zip(payees).map(|(number, &to)| (cash_out(number, euros, "EUR"), account(to)));
-    let file = BankFile {
-        is_one_batch: false,
-        version: Version::Ninth,
-        treasury: Treasury { fund: NOBODY, register: NOBODY, ballots: NOBODY },
-        run: &BankRun { id: "r".into(), first: 1, last: 9, seal: [0; 32], time_ms: 0 },
-        key: "1".into(),
-        day: None,
-        payer: &account(payer),
-        address,
-        payments: &Vec::from_iter(payments),
-        decimals: 0,
-    };
+    let (payer, payments) = (account(payer), Vec::from_iter(payments));
+    let file = file_of(&payer, address, &payments);
     let mut xml = Vec::new();
     file.write(&mut xml).unwrap();
     file.check().map(|()| String::from_utf8(xml).unwrap())
@@ -143,7 +159,7 @@ fn only_payments_within_sepa_are_marked_so() {
 }
 
 #[test]
-fn a_sepa_payment_has_only_sepas_letters() {
+fn every_payment_has_only_the_letters_that_all_schemes_take() {
     let (long, cut) = ("ß".repeat(70), "s".repeat(70));
     for (name, written) in [
         ("Zoë Weiß & Søn", "Zoe Weiss + Son"),
@@ -157,8 +173,53 @@ fn a_sepa_payment_has_only_sepas_letters() {
         assert_eq!(xml.matches(&format!("<Nm>{written}<")).count(), 3, "{xml}");
         assert!(xml.is_ascii(), "{xml}");
     }
-    assert!(checked_for("Ayşe", IBAN, None, 5, &[TURKISH]).unwrap().contains("Ayşe"));
-    assert!(matches!(checked_for("***", IBAN, None, 5, &[IBAN]), Err(Unfit::Unspellable(_))));
+    assert!(checked_for("Ayşe", IBAN, None, 5, &[TURKISH]).unwrap().contains("<Nm>Ayse<"));
+    for name in ["***", "山田 花子", "محمد علي", "Kim 민수"] {
+        for to in [IBAN, TURKISH] {
+            assert!(matches!(checked_for(name, IBAN, None, 5, &[to]), Err(Unfit::Unspellable(_))));
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_name_that_passes_the_check_is_written_as_shown_and_any_bank_takes_it(
+        name in "[ -~À-ſΑ-ωА-я山田€’]{1,70}",
+        to in select(&[IBAN, SWISS, TURKISH][..]),
+        currency in select(&["EUR", "CHF"][..]),
+    ) {
+        let payer = BankAccount::new("Zürich Co-op", SWISS, "").unwrap();
+        let payments = [(cash_out(1, 5, currency), BankAccount::new(&name, to, "").unwrap())];
+        let (file, mut xml) = (file_of(&payer, Some(ADDRESS), &payments), Vec::new());
+        if file.check().is_ok() {
+            file.write(&mut xml).unwrap();
+            let (xml, shown) = (String::from_utf8(xml).unwrap(), file.written_name(&payments[0]));
+            let is_basic = |c: char| c.is_ascii_alphanumeric() || " /-?:().,'+".contains(c);
+            prop_assert!(xml.is_ascii() && shown.chars().all(is_basic) && (1..=70).contains(&shown.len()));
+            let element = format!("<Nm>{}</Nm>", shown.replace('\'', "&apos;"));
+            prop_assert!(xml.contains(&element) && !name.contains('山'), "{}", xml);
+        }
+    }
+}
+
+#[test]
+fn a_run_of_an_earlier_release_is_written_again_with_its_letters() {
+    let account = BankAccount::new("Ayşe", TURKISH, "").unwrap();
+    let (payments, mut xml) = ([(cash_out(1, 5, "TRY"), account.clone())], Vec::new());
+    BankFile { keeps_letters: true, ..file_of(&account, None, &payments) }.write(&mut xml).unwrap();
+    assert_eq!(String::from_utf8(xml).unwrap().matches("<Nm>Ayşe<").count(), 3);
+}
+
+#[test]
+fn outside_sepa_a_payment_has_its_limit_too() {
+    let payer = BankAccount::new("A", SWISS, "").unwrap();
+    for (to, most) in [(SWISS, 9_999_999_999), (TURKISH, 99_999_999_999)] {
+        let is_fit = |amount| {
+            let payments = [(cash_out(1, amount, "CHF"), BankAccount::new("B", to, "").unwrap())];
+            file_of(&payer, None, &payments).check().is_ok()
+        };
+        assert_eq!([most, most + 1].map(is_fit), [true, false]);
+    }
 }
 
 #[test]

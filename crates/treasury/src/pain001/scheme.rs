@@ -1,17 +1,38 @@
-//! The rules of SEPA and of the Swiss banks that go beyond ISO's schema.
+//! The rules of SEPA, the Swiss banks and SWIFT that go beyond ISO's schema.
 
 use iban::IbanLike;
+use unicode_normalization::UnicodeNormalization;
 
 use super::BankAccount;
 
 const EEA: &str =
     "AT BE BG CY CZ DE DK EE ES FI FR GR HR HU IE IS IT LI LT LU LV MT NL NO PL PT RO SE SI SK";
 const SEPA_BEYOND_EEA: &str = "AD AL CH GB GI MC MD ME MK RS SM VA";
-/// One SEPA payment has at most so many digits of whole euros.
-pub(super) const SEPA_WHOLE_DIGITS: usize = 9;
+/// The most digits of whole coins in a payment by SEPA, between Swiss banks, and by any other way.
+/// Between countries an amount has 14 digits, of which a currency's decimals take up to three.
+const SEPA_WHOLE_DIGITS: usize = 9;
+const SWISS_WHOLE_DIGITS: usize = 10;
+const OTHER_WHOLE_DIGITS: usize = 11;
 
-/// `text` in the characters that every bank of SEPA must take, and in at `most` so many.
-pub(super) fn in_sepa_letters(text: &str, most: usize) -> String {
+/// The most digits of whole coins that one payment may have.
+pub(super) fn most_whole_digits(is_sepa: bool, from: &BankAccount, to: &BankAccount) -> usize {
+    match from.swiss_bank().and(to.swiss_bank()) {
+        _ if is_sepa => SEPA_WHOLE_DIGITS,
+        Some(_) => SWISS_WHOLE_DIGITS,
+        None => OTHER_WHOLE_DIGITS,
+    }
+}
+
+/// Whether [`in_basic_letters`] keeps `text` what it is. Latin, Greek and Cyrillic are spelled letter by
+/// letter. Other scripts leave out vowels or are read by language, so only their owner knows the spelling.
+pub(super) fn can_spell(text: &str) -> bool {
+    let is_by_letter = |c| matches!(c, '\0'..='\u{52f}' | '\u{1e00}'..='\u{1fff}');
+    text.nfkc().filter(|c| c.is_alphabetic()).all(is_by_letter)
+        && in_basic_letters(text, usize::MAX).contains(char::is_alphanumeric)
+}
+
+/// `text` in at `most` so many of the characters that SEPA, the Swiss banks and SWIFT all take.
+pub(super) fn in_basic_letters(text: &str, most: usize) -> String {
     let latin =
         deunicode::deunicode_with_tofu(text, " ").replace('&', "+").replace(['`', '"'], "'");
     let is_allowed = |c: char| c.is_ascii_alphanumeric() || "/-?:().,'+".contains(c);

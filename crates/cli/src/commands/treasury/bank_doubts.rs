@@ -9,7 +9,7 @@ use marrowgate_treasury::pain001::BankAccount;
 use marrowgate_treasury::{CashOut, CashOutStage, Change, Error, Reader, likeness};
 
 use super::bank_past::{Found, Past};
-use super::bank_payees::NewPayees;
+use super::bank_payees::{NewPayee, NewPayees};
 
 /// What is known, apart from the file, of whom each id means.
 pub(super) struct Evidence {
@@ -29,7 +29,7 @@ impl Evidence {
         past: &Past,
         waiting: &[&CashOut],
     ) -> anyhow::Result<Self> {
-        if reader.summary().await?.unfinished_import().is_some() {
+        if !waiting.is_empty() && reader.summary().await?.unfinished_import().is_some() {
             return Err(Error::HalfLoaded.into());
         }
         let mut paid = Vec::new();
@@ -53,11 +53,25 @@ impl Evidence {
         self.owners.get(&cash_out.number).copied()
     }
 
-    /// Those of the `payments` whose member no earlier run is known to have paid.
-    pub(super) fn new_payees(&self, payments: &[&(CashOut, BankAccount)]) -> NewPayees {
-        let known = HashSet::<_>::from_iter(self.paid.iter().filter_map(|it| self.owner(&it.1)));
-        let is_new = |it: &CashOut| self.owner(it).is_none_or(|it| !known.contains(&it));
-        NewPayees(payments.iter().filter(|it| is_new(&it.0)).map(|&it| it.clone()).collect())
+    /// Those of the `payments` that go to any other account than their member was last paid at.
+    pub(super) fn new_payees(&self, payments: &[(CashOut, BankAccount)]) -> NewPayees {
+        let mut last_runs = HashMap::<_, (&str, Vec<_>)>::new();
+        for (run, cash_out, account) in &self.paid {
+            let Some(owner) = self.owner(cash_out) else { continue };
+            let (last, accounts) = last_runs.entry(owner).or_default();
+            if std::mem::replace(last, run) != run {
+                accounts.clear();
+            }
+            accounts.push(account);
+        }
+        let new = payments.iter().filter_map(|payment @ (cash_out, account)| {
+            let before = match self.owner(cash_out).and_then(|it| last_runs.get(&it)) {
+                Some((_, accounts)) if accounts.contains(&account) => return None,
+                last => last.map(|&(run, ref accounts)| (run.into(), accounts[0].clone())),
+            };
+            Some(NewPayee { payment: payment.clone(), before })
+        });
+        NewPayees(new.collect())
     }
 
     /// Each of the `payments` whose account may be someone else's, and why. `accounts_of` reads the

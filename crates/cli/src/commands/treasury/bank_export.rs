@@ -4,6 +4,7 @@
 //! take the same cash-outs, and the bank would pay them all the same.
 
 use std::collections::{HashMap, HashSet};
+use std::fs::File;
 use std::io::{self, BufWriter};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -21,7 +22,7 @@ use marrowgate_types::{Call, Timestamp};
 use super::bank_doubts::Evidence;
 use super::bank_lost::Reclosing;
 use super::bank_past::Past;
-use super::bank_payees::{Code, NewPayees};
+use super::bank_payees::{self, Code, NewPayees};
 use super::bank_record::{Instruction, Record, UNFINISHED, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
@@ -71,7 +72,7 @@ pub(super) struct Export {
     /// Its country, such as DE
     #[arg(long, requires = "street", value_name = "CODE")]
     country: Option<String>,
-    /// You have checked the members who are paid for the first time. --dry-run lists them, with the code
+    /// You have checked each account that is new or has changed. --dry-run lists them, with the code
     #[arg(long, value_name = "CODE")]
     new_payees: Option<Code>,
     /// The day on which the bank should pay, such as 2027-05-31 [default: that of the run]
@@ -171,7 +172,8 @@ impl Export {
         })
     }
 
-    /// Fails if the details may number the members otherwise than the register does.
+    /// Fails if the details may number the members otherwise than the register does. A row that names a
+    /// cash-out by its reference says who is meant, but its account must be confirmed like any other.
     async fn check_numbering(
         &self,
         desk: &Desk<'_>,
@@ -181,9 +183,6 @@ impl Export {
         let by_id = Vec::from_iter(
             matched.payments.iter().filter(|it| !matched.named.contains(&it.0.number)),
         );
-        if by_id.is_empty() {
-            return Ok(NewPayees::default());
-        }
         let waiting = Vec::from_iter(by_id.iter().map(|it| &it.0));
         let evidence = Evidence::read(&desk.books.reader, past, &waiting).await;
         let evidence = evidence.context("nothing was sent")?;
@@ -204,10 +203,10 @@ impl Export {
             doubts.len(),
             String::from_iter(shown)
         );
-        if !self.ignore_unknown_ids {
+        if !(self.ignore_unknown_ids || by_id.is_empty()) {
             self.check_ids(&desk.books.reader).await?;
         }
-        Ok(evidence.new_payees(&by_id))
+        Ok(evidence.new_payees(&matched.payments))
     }
 
     /// Fails if the details have new ids and lack present ones, as they do once the numbers have shifted.
@@ -298,6 +297,7 @@ impl Export {
             run,
             key,
             is_one_batch: false,
+            keeps_letters: false,
             day: self.date.as_deref(),
             payer,
             address: self.address(),
@@ -401,17 +401,22 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         return put_back(&args, &desk, past, reclosing).await;
     }
     past.require_whole(&args.id, earlier.as_ref().map(|it| &it.0))?;
+    if is_new {
+        past.require_written(&args.details)?;
+    }
     ensure!(
         !is_new || unseen == 0 || !waiting.is_empty(),
         "nothing was sent: the code of --new-payees is older than every cash-out that waits"
     );
     forget_shared_ids(&desk.books.reader, &mut waiting).await?;
     let (mut run, matched) = earlier.map_or_else(|| args.next(&desk, first, waiting), Ok)?;
-    let (file, mut new_payees) =
+    let (mut file, mut new_payees) =
         (args.file(&desk, (&run, String::new(), &payer), &matched.payments), NewPayees::default());
     if is_new {
         new_payees = args.check_numbering(&desk, &past, &matched).await?;
         file.check().context("nothing was sent")?;
+    } else {
+        file.keeps_letters = !Record::load(&args.details, &run)?.spells_all();
     }
     let seen = args.new_payees.as_ref().map_or(run.last, |code| code.last);
     file.write(io::sink()).context("nothing was sent")?;
@@ -432,13 +437,13 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
         let all = Vec::from_iter(matched.payments.iter().map(|(it, _)| it.clone()));
         cash_out::describe(&desk.books, &all, &mut notes);
         add_payees(&file, &mut notes);
-        new_payees.describe(desk.treasury, seen, &mut notes);
+        new_payees.describe(&file, seen, &mut notes);
         return add_sums(&file, &mut notes).print(global);
     };
     ensure!(!path.try_exists()?, "nothing was sent: {} exists already", path.display());
-    let cannot_write = || format!("cannot write {}", path.display());
     // Tries the folder while nothing has been sent.
-    tempfile::tempfile_in(folder_of(path)).with_context(cannot_write)?;
+    tempfile::tempfile_in(folder_of(path))
+        .with_context(|| format!("cannot write {}", path.display()))?;
     if is_new {
         let closing = async {
             check_closing(&desk, &run).await?;
@@ -463,17 +468,8 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
             is_new = false;
         }
     }
-    let written = async {
-        let (run, payments) = read_final(&args, &desk).await?;
-        let record = Record::load(&args.details, &run)?;
-        let mut file = args.file(&desk, (&run, record.key(&run), &payer), &payments);
-        file.is_one_batch = record.treasury().is_none();
-        save(&file, path).with_context(cannot_write)?;
-        add_sums(&file, &mut notes).add("file", path.to_string_lossy());
-        anyhow::Ok(show::time(Timestamp(run.time_ms)))
-    };
-    let time =
-        written.await.context("no file was written, but the run stays closed under its --id")?;
+    let written = write_final(&args, &desk, path, &mut notes).await;
+    let time = written.context("no file was written, but the run stays closed under its --id")?;
     notes.json.insert("closed_before".into(), (!is_new).into());
     if !is_new {
         let warning = "If the bank has had its file, do NOT send this one: it has the same payments to the \
@@ -483,6 +479,25 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     notes.print(global)
 }
 
+/// Writes the file of the closed run from its record, once that run is final. Returns when it was closed.
+async fn write_final(
+    args: &Export,
+    desk: &Desk<'_>,
+    path: &Path,
+    notes: &mut Notes,
+) -> anyhow::Result<String> {
+    let ((run, payments), payer) = (read_final(args, desk).await?, args.payer()?);
+    let record = Record::load(&args.details, &run)?;
+    let mut file = args.file(desk, (&run, record.key(&run), &payer), &payments);
+    (file.is_one_batch, file.keeps_letters) = (record.treasury().is_none(), !record.spells_all());
+    save(&file, path).with_context(|| format!("cannot write {}", path.display()))?;
+    if let Err(error) = Record::remove_draft(&args.details, &run) {
+        eprintln!("the file is written, but the draft of its record could not be removed: {error}");
+    }
+    add_sums(&file, notes).add("file", path.to_string_lossy());
+    Ok(show::time(Timestamp(run.time_ms)).to_string())
+}
+
 /// The file appears whole or not at all.
 fn save(file: &BankFile<'_>, path: &Path) -> io::Result<()> {
     let draft = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder_of(path))?;
@@ -490,7 +505,8 @@ fn save(file: &BankFile<'_>, path: &Path) -> io::Result<()> {
     file.write(&mut out)?;
     let draft = out.into_inner()?;
     draft.as_file().sync_all()?;
-    Ok(draft.persist_noclobber(path).map(drop)?)
+    draft.persist_noclobber(path)?;
+    File::open(folder_of(path))?.sync_all()
 }
 
 fn add_sums<'a>(file: &BankFile<'_>, notes: &'a mut Notes) -> &'a mut Notes {
@@ -500,11 +516,16 @@ fn add_sums<'a>(file: &BankFile<'_>, notes: &'a mut Notes) -> &'a mut Notes {
 
 fn add_payees(file: &BankFile<'_>, notes: &mut Notes) {
     let mut in_json = Vec::new();
-    for (cash_out, account) in file.payments {
+    notes.add("payer", file.written_payer());
+    for payment @ (cash_out, account) in file.payments {
+        let written = file.written_name(payment);
         let (reference, [name, iban, _]) =
             (file.treasury.bank_reference(cash_out.number), account.parts());
-        notes.text.add("payee", format_args!("{reference}: {name:?}, {iban}"));
-        in_json.push(serde_json::json!({ "reference": reference, "name": name, "iban": iban }));
+        notes.text.add(
+            "payee",
+            format_args!("{reference}: {}", bank_payees::in_words(account, &written)),
+        );
+        in_json.push(serde_json::json!({ "reference": reference, "name": name, "written_name": written, "iban": iban }));
     }
     notes.json.insert("payees".into(), in_json.into());
 }

@@ -9,14 +9,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use marrowgate_treasury::pain001::{BankAccount, Written};
 use marrowgate_treasury::{
     BankRun, CashOut, CashOutStage, Request, Treasury, likeness, put_back_seal, run_of,
 };
 
 use super::bank_likeness::{Known, Likeness, MOST_SHIFT};
-use super::bank_record::{Record, folder_of, is_draft, name_parts};
+use super::bank_record::{Record, draft_of, folder_of, is_draft, name_parts};
 use super::books::Books;
 
 pub(super) struct Past {
@@ -119,6 +119,27 @@ impl Past {
             (CashOut { stage: it.stage, ..stored.cash_out.clone() } == *it).then_some((stored, to))
         });
         stored.collect()
+    }
+
+    /// Fails if an export from beside these `details` has closed a run, and stopped before its file was there.
+    pub(super) fn require_written(&self, details: &Path) -> anyhow::Result<()> {
+        let is_exported = |payment: &Payment| {
+            matches!(payment.found, Found::Closed(number)
+                if self.request(number).is_some_and(|it| it.cash_out.stage == CashOutStage::Exported))
+        };
+        for Filed { run, payments, .. } in &self.files {
+            let (draft, id) = (draft_of(details, run), &run.id);
+            let is_closed = self.runs.iter().any(|it| it.seal == run.seal);
+            ensure!(
+                !(is_closed && payments.iter().any(is_exported) && draft.try_exists()?),
+                "nothing was sent: the run {id:?} is closed, but its export stopped, so its members may be \
+                 in no file.\n\
+                 - If the bank has had no file of that run, first export again with --id {id}.\n\
+                 - If it has, rename {} so that it ends in .json. If that name is taken, delete it.",
+                draft.display()
+            );
+        }
+        Ok(())
     }
 
     /// The highest number that any file may have had.

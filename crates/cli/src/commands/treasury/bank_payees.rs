@@ -1,13 +1,14 @@
-//! A member's first payment through the bank, which the treasurer has to confirm.
+//! A payment to a bank account that its member was not last paid at, which the treasurer has to confirm.
 //!
 //! The chain holds no names. So until an earlier run's record says whom a member was paid as, nothing
 //! can show that the row with their id is theirs, and not that of the next person to get the id.
+//! And only that record shows that somebody has edited the row since.
 
 use std::fmt;
 use std::str::FromStr;
 
-use marrowgate_treasury::pain001::BankAccount;
-use marrowgate_treasury::{CashOut, Treasury};
+use marrowgate_treasury::CashOut;
+use marrowgate_treasury::pain001::{BankAccount, BankFile};
 use marrowgate_types::{Hash, encode};
 use serde_json::json;
 
@@ -38,28 +39,37 @@ impl fmt::Display for Code {
     }
 }
 
-/// The payments of a run to members whom no earlier run is known to have paid.
+/// The payments of a run that need confirming.
 #[derive(Default)]
-pub(super) struct NewPayees(pub(super) Vec<(CashOut, BankAccount)>);
+pub(super) struct NewPayees(pub(super) Vec<NewPayee>);
+
+pub(super) struct NewPayee {
+    pub(super) payment: (CashOut, BankAccount),
+    /// The last run that is known to have paid the member, and the other account that it paid.
+    pub(super) before: Option<(String, BankAccount)>,
+}
 
 impl NewPayees {
     /// The code for a run that ends with the cash-out `last`, if it needs one.
     fn code(&self, last: u64) -> Option<Code> {
-        let pairs =
-            Vec::from_iter(self.0.iter().map(|(it, to)| (it.number, it.address, to.parts())));
+        let payments = self.0.iter().map(|it| &it.payment);
+        let pairs = Vec::from_iter(payments.map(|(it, to)| (it.number, it.address, to.parts())));
         let hash = format!("{:.10}", Hash::of(&encode(&pairs)).to_string());
         (!pairs.is_empty()).then_some(Code { last, hash })
     }
 
     pub(super) fn require_confirmed(&self, last: u64, given: Option<&Code>) -> anyhow::Result<()> {
+        let changed = self.0.iter().filter(|it| it.before.is_some()).count();
         anyhow::ensure!(
             self.code(last).is_none_or(|code| Some(&code) == given),
             "nothing was sent: {} of the cash-outs are of members whom no earlier run beside your details \
-             has paid{}. --dry-run lists them. Check that each name is that of the member who asked, and \
-             not of someone who has got their id since. Then add --new-payees with the code that it prints",
-            self.0.len(),
+             has paid, and {changed} go to an account that has CHANGED since{}. --dry-run lists them. Check \
+             that each name is that of the member who asked, and not of someone who has got their id since. \
+             Ask each member about a change, by a contact that you had before it. Then add --new-payees with \
+             the code that it prints",
+            self.0.len() - changed,
             if given.is_some() {
-                ", and they or their accounts are not those of your code"
+                ". They or their accounts are not those of your code"
             } else {
                 ""
             }
@@ -67,17 +77,38 @@ impl NewPayees {
         Ok(())
     }
 
-    pub(super) fn describe(&self, treasury: Treasury, last: u64, notes: &mut Notes) {
-        let mut references = Vec::new();
-        for (CashOut { number, member, address, .. }, account) in &self.0 {
-            let [name, iban, _] = account.parts();
-            notes
-                .text
-                .add("new payee", format_args!("member {member:?} at {address}: {name:?}, {iban}"));
-            references.push(treasury.bank_reference(number));
+    pub(super) fn describe(&self, file: &BankFile<'_>, last: u64, notes: &mut Notes) {
+        let (mut references, mut changed) = (Vec::new(), Vec::new());
+        for NewPayee { payment, before } in &self.0 {
+            let (CashOut { number, member, address, .. }, account) = payment;
+            let reference = file.treasury.bank_reference(number);
+            let now = in_words(account, &file.written_name(payment));
+            let payee = format!("member {member:?} at {address}: {now}");
+            match before {
+                None => _ = notes.text.add("new payee", payee),
+                Some((run, earlier)) => {
+                    let [name, iban, bic] = earlier.parts();
+                    let then = in_words(earlier, name);
+                    notes.text.add("CHANGED", format_args!("{payee}; run {run:?} paid {then}"));
+                    changed.push(json!({
+                        "reference": reference, "run": run, "name": name, "iban": iban, "bic": bic,
+                    }));
+                }
+            }
+            references.push(reference);
         }
         let code = self.code(last).map(|it| it.to_string());
         notes.text.add_each("to confirm", code.as_ref().map(|it| format!("--new-payees {it}")));
-        notes.json.insert("new_payees".into(), json!({ "references": references, "code": code }));
+        notes.json.insert(
+            "new_payees".into(),
+            json!({ "references": references, "changed": changed, "code": code }),
+        );
     }
+}
+
+/// An account, whose name is `written` so in the file.
+pub(super) fn in_words(account: &BankAccount, written: &str) -> String {
+    let [name, iban, bic] = account.parts();
+    let spelling = if written == name { String::new() } else { format!(" written as {written:?}") };
+    format!("{name:?}{spelling}, {iban} {bic}").trim_end().into()
 }

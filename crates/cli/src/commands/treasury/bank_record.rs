@@ -6,13 +6,14 @@
 //!
 //! It is a *draft* until its run is final, and gets its lasting name before any file is written. So a
 //! record with that name says that the bank may have paid, whatever the chain remembers. Release 0.4.0
-//! had no drafts, so its records do not say that.
+//! had no drafts, so its records do not say that. The draft goes only once the file is there, so one
+//! whose run is closed says that the bank may have nothing to pay from.
 //!
 //! If requests were cancelled just before the run closed, a second line lists them, which the seal does not cover.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -51,6 +52,9 @@ struct Origin {
     requests: BTreeMap<u64, Marks>,
     /// Whether the file of a lost run may have had some of these numbers.
     reuses_numbers: bool,
+    /// Whether the file spells every name in basic letters. Release 0.5.0 did so only within SEPA.
+    #[serde(default)]
+    spells_all: bool,
 }
 
 /// By what a request is known again, whatever its number.
@@ -95,8 +99,14 @@ impl Record {
         let mut salt = Hash([0; 32]);
         getrandom::fill(&mut salt.0).expect("the system has random numbers");
         let requests = payments.iter().map(|(it, _)| (it.cash_out.number, Marks::of(it))).collect();
-        let origin =
-            Some(Origin { treasury, first: run.first, last: run.last, requests, reuses_numbers });
+        let origin = Some(Origin {
+            treasury,
+            first: run.first,
+            last: run.last,
+            requests,
+            reuses_numbers,
+            spells_all: true,
+        });
         let record =
             Self { salt, instruction, payees: payees.collect(), origin, dropped: BTreeSet::new() };
         let bytes = serde_json::to_vec(&record)?;
@@ -112,7 +122,7 @@ impl Record {
         write().with_context(|| format!("nothing was sent: cannot write {}", path.display()))
     }
 
-    /// Gives the draft of a final `run` its lasting name, unless it has that. Its file has these `payments`.
+    /// Copies the draft of a final `run`, if there is one, to its lasting name. Its file has these `payments`.
     pub(super) fn keep(
         details: &Path,
         run: &BankRun,
@@ -131,13 +141,19 @@ impl Record {
             file.write_all(&bytes)?;
             file.as_file().sync_all()?;
             file.persist(&path)?;
-            File::open(folder)?.sync_all()?;
-            fs::remove_file(&draft)
+            File::open(folder)?.sync_all()
         };
         match write() {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             written => written.with_context(|| format!("cannot write {}", path.display())),
         }
+    }
+
+    /// Notes that the file of `run` has been written.
+    pub(super) fn remove_draft(details: &Path, run: &BankRun) -> io::Result<()> {
+        let removed = fs::remove_file(draft_of(details, run));
+        removed
+            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 
     /// The record in a file, and its seal.
@@ -189,6 +205,10 @@ impl Record {
         self.origin.as_ref().map(|it| it.treasury)
     }
 
+    pub(super) fn spells_all(&self) -> bool {
+        self.origin.as_ref().is_some_and(|it| it.spells_all)
+    }
+
     /// What tells `run` from others in its file. After a restore, another may have the same numbers.
     pub(super) fn key(&self, run: &BankRun) -> String {
         self.origin.as_ref().map_or(run.first.to_string(), |_| hex::encode_upper(&run.seal[..8]))
@@ -226,7 +246,7 @@ fn path_of(details: &Path, run: &BankRun) -> PathBuf {
     details.with_file_name(format!("bank-run-{}-{:.8}.json", run.id, Hash(run.seal).to_string()))
 }
 
-fn draft_of(details: &Path, run: &BankRun) -> PathBuf {
+pub(super) fn draft_of(details: &Path, run: &BankRun) -> PathBuf {
     path_of(details, run).with_extension("draft")
 }
 
