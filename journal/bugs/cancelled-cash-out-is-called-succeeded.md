@@ -6,6 +6,6 @@
 
 **Cause.** `cash-out` reports the earlier transaction, and never reads the stage of its request.
 
-**Fix.** None has been tried yet.
+**Fix.** The command reads the stage of an earlier request before it prints anything, and fails if the coins have gone back.
 
-**Test.** [`treasury/cancelled_cash_out_is_called_succeeded`](../../tests/regression/cases/treasury/cancelled_cash_out_is_called_succeeded.py), which is expected to fail.
+**Test.** [`treasury/cancelled_cash_out_is_called_succeeded`](../../tests/regression/cases/treasury/cancelled_cash_out_is_called_succeeded.py).

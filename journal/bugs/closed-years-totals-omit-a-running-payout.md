@@ -6,6 +6,6 @@
 
 **Cause.** `totals` in year.rs reads only the payments that have landed, and does not look for a running one that began in the period.
 
-**Fix.** None has been tried yet.
+**Fix.** `totals` refuses while a payout that began in the period runs, or has landed and is not final.
 
-**Test.** [`treasury/closed_years_totals_omit_a_running_payout`](../../tests/regression/cases/treasury/closed_years_totals_omit_a_running_payout.py), which is expected to fail.
+**Test.** [`treasury/closed_years_totals_omit_a_running_payout`](../../tests/regression/cases/treasury/closed_years_totals_omit_a_running_payout.py).

@@ -25,7 +25,7 @@ use tokio::time::timeout;
 pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
 pub(crate) use self::named::is_cancel;
 pub(crate) use self::notes::Note;
-pub(crate) use self::payment::{NameArgs, Unnamed, parse_title};
+pub(crate) use self::payment::{NameArgs, Paid, Unnamed, parse_title};
 use crate::long_json::LongJson;
 use crate::progress::Progress;
 use crate::{Global, show};

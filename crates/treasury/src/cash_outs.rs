@@ -136,6 +136,18 @@ impl Treasury {
         reference
     }
 
+    /// What the bank calls a cash-out if one of all `runs` has it, and otherwise its plain reference.
+    pub fn reference_of(
+        &self,
+        runs: &[BankRun],
+        &CashOut { number, stage, .. }: &CashOut,
+    ) -> String {
+        match run_of(runs, number).filter(|_| stage != CashOutStage::Cancelled) {
+            Some(run) => self.reference_in(run, number),
+            None => self.bank_reference(number),
+        }
+    }
+
     /// The number in a cash-out's reference, unless that is no reference of this treasury.
     pub fn cash_out_number(&self, reference: &str) -> Option<u64> {
         let number = reference.rsplit_once('-')?.1.parse().ok()?;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use marrowgate_client::api::{AccountKeys, InvitationBatch};
-use marrowgate_treasury::{Cause, Decision, Identity, Who, account_number};
+use marrowgate_client::api::{AccountKeys, Claimed, InvitationBatch};
+use marrowgate_treasury::{Cause, Decision, Identity, Reader, Who, account_number};
 use marrowgate_types::{Action, Address, Amount, MAX_ORDER_MEMBERS, Order};
 use serde_json::json;
 
@@ -89,7 +89,8 @@ pub(super) async fn show(args: ReadArgs, global: &Global) -> anyhow::Result<()> 
         (&books.client, books.reader.treasury().register, books.params.decimals);
     let (guardian, mut notes) = (client.guardian(register).await?, Notes::default());
     notes.add("accounts", books.reader.next_account().await? - 1);
-    notes.add("claimed", client.claimed(register).await?.len());
+    let claimed = client.claimed_and_voided(register).await?;
+    notes.add("claimed", claimed.numbers.len());
     notes.add("sponsor", guardian.sponsor.to_string());
     notes.add_money("sponsor_balance", books.balance(guardian.sponsor).await?, decimals);
     notes.add_money("allowance", guardian.allowance, decimals);
@@ -97,16 +98,54 @@ pub(super) async fn show(args: ReadArgs, global: &Global) -> anyhow::Result<()> 
     notes.json.insert("period_ms".into(), guardian.period_ms.into());
     let mut batches = client.invitations(register).await?;
     batches.sort_by_key(|it| it.expires);
-    for InvitationBatch { inviter, expires, is_void, .. } in &batches {
-        let state = match (is_void, *expires < guardian.time) {
+    let mut in_json = json!(batches);
+    for (at, batch @ InvitationBatch { inviter, expires, is_void, .. }) in
+        batches.iter().enumerate()
+    {
+        let has_expired = *expires < guardian.time;
+        let works = !(*is_void || has_expired)
+            && has_working_link(&books, batch, &batches, &claimed).await?;
+        in_json[at]["works"] = works.into();
+        let state = match (is_void, has_expired) {
             (true, _) => "void".into(),
             (false, true) => format!("expired at {}", show::time(*expires)),
-            (false, false) => format!("works until {}", show::time(*expires)),
+            _ if works => format!("works until {}", show::time(*expires)),
+            _ => "spent: each link has been used, voided or replaced by a later one".into(),
         };
         notes.text.add("batch", format_args!("{inviter}, {state}"));
     }
-    notes.json.insert("batches".into(), json!(batches));
+    notes.json.insert("batches".into(), in_json);
     notes.print(global)
+}
+
+/// Whether a link of `batch` could still claim its account, which only a node can say of each.
+///
+/// Unclaimed accounts fare alike if the same of `all` batches cover them and they were voided in the
+/// same block, so one of each kind is asked about.
+async fn has_working_link(
+    books: &Books,
+    batch: &InvitationBatch,
+    all: &[InvitationBatch],
+    claimed: &Claimed,
+) -> anyhow::Result<bool> {
+    let ranges = all.iter().flat_map(|it| &it.members);
+    let edges =
+        BTreeSet::from_iter(ranges.flat_map(|&(first, last)| [first, last.saturating_add(1)]));
+    let voided = BTreeMap::from_iter(claimed.voided.iter().flatten().copied());
+    let (register, mut kinds) = (books.reader.treasury().register, BTreeSet::new());
+    let next = books.reader.next_account().await?;
+    for number in batch.members.iter().flat_map(|&(first, last)| first.max(1)..=last.min(next - 1))
+    {
+        if claimed.numbers.binary_search(&number).is_err()
+            && kinds.insert((edges.range(..=number).next_back(), voided.get(&number)))
+        {
+            let account = Address::of_member(register, number);
+            if books.client.account_keys(account, Some(batch.inviter)).await?.denial.is_none() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 pub(super) async fn sponsor(args: Sponsor, global: &Global) -> anyhow::Result<()> {
@@ -144,12 +183,12 @@ async fn numbers_of(board: &Board<'_>, members: &[String]) -> anyhow::Result<Vec
 
 /// The accounts that members have left for another address, each with the number of its member's identity.
 /// The ids in the register's list would not do, since they may have been corrected or given out again.
-async fn earlier_accounts(board: &Board<'_>) -> anyhow::Result<Vec<(u32, u64)>> {
-    let reader = &board.books.reader;
+pub(super) async fn earlier_accounts(reader: &Reader) -> anyhow::Result<Vec<(u32, u64)>> {
+    let register = reader.treasury().register;
     let moved = reader.former().await?.into_iter().filter(|it| it.cause != Cause::Left);
-    let numbers = moved.filter_map(|it| account_number(board.register, it.address));
+    let numbers = moved.filter_map(|it| account_number(register, it.address));
     let lookups = numbers.filter(|&it| it > 0).map(|account| async move {
-        let who = Who::Address(Address::of_member(board.register, account));
+        let who = Who::Address(Address::of_member(register, account));
         anyhow::Ok(reader.identity(&who).await?.map(|it| (account, it.number)))
     });
     let found: Vec<_> = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
@@ -159,7 +198,7 @@ async fn earlier_accounts(board: &Board<'_>) -> anyhow::Result<Vec<(u32, u64)>> 
 /// As [`numbers_of`], with the earlier accounts of each member who is named by id.
 async fn all_numbers_of(board: &Board<'_>, members: &[String]) -> anyhow::Result<Vec<u32>> {
     let reader = &board.books.reader;
-    let (earlier, mut numbers) = (earlier_accounts(board).await?, BTreeSet::new());
+    let (earlier, mut numbers) = (earlier_accounts(reader).await?, BTreeSet::new());
     for name in members {
         let mut own = Vec::new();
         if let Some(Identity { number, member: Some(member), id, .. }) =

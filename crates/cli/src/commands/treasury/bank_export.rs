@@ -435,8 +435,8 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     }
     let Some(path) = args.out.as_ref().filter(|_| !args.dry_run) else {
         let all = Vec::from_iter(matched.payments.iter().map(|(it, _)| it.clone()));
-        cash_out::describe(&desk.books, &all, &mut notes);
-        add_payees(&file, &mut notes);
+        cash_out::describe(&desk.books, &all, &past.runs, &mut notes);
+        add_payees(&file, &past.runs, &mut notes);
         new_payees.describe(&file, seen, &mut notes);
         return add_sums(&file, &mut notes).print(global);
     };
@@ -514,13 +514,13 @@ fn add_sums<'a>(file: &BankFile<'_>, notes: &'a mut Notes) -> &'a mut Notes {
     notes.add("currency", file.payments.first().map_or("", |(it, _)| &it.currency))
 }
 
-fn add_payees(file: &BankFile<'_>, notes: &mut Notes) {
+fn add_payees(file: &BankFile<'_>, runs: &[BankRun], notes: &mut Notes) {
     let mut in_json = Vec::new();
     notes.add("payer", file.written_payer());
     for payment @ (cash_out, account) in file.payments {
         let written = file.written_name(payment);
         let (reference, [name, iban, _]) =
-            (file.treasury.bank_reference(cash_out.number), account.parts());
+            (file.treasury.reference_of(runs, cash_out), account.parts());
         notes.text.add(
             "payee",
             format_args!("{reference}: {}", bank_payees::in_words(account, &written)),

@@ -174,7 +174,7 @@ impl Past {
                 ended, before you settle with anyone";
             notes.add("unfinished", words);
         }
-        cash_out::describe(books, &found, notes);
+        cash_out::describe(books, &found, &self.runs, notes);
         notes.json.insert("lost_requests".into(), lost.into());
         Ok(())
     }

@@ -1,14 +1,17 @@
 //! `cash-out`: a member's request, and how one is shown.
 
-use anyhow::{Context, ensure};
-use marrowgate_treasury::{CashOut, CashOutStage, CashOutTerms, Cause, Treasury, Who, sent};
+use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::Level;
+use marrowgate_treasury::{
+    BankRun, CashOut, CashOutStage, CashOutTerms, Cause, Reader, Treasury, Who, sent,
+};
 use marrowgate_types::{Action, Address, Amount, Call, Timestamp};
 use serde_json::json;
 
 use super::books::Books;
 use super::desk::SendArgs;
 use super::notes::Notes;
-use crate::send::{NameArgs, WaitArgs};
+use crate::send::{NameArgs, Paid, WaitArgs};
 use crate::{Global, show};
 
 #[derive(clap::Args)]
@@ -58,9 +61,34 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     };
     let words = format!("cash out {} at {}", books.coins(amount), treasury.fund);
     let in_any_currency = Call { input: Default::default(), ..treasury.cash_out(amount, "") };
-    desk.session.pay(args.name, words, Action::Call(in_any_currency), check).await?;
+    let terms = Action::Call(in_any_currency);
+    let paid = desk.session.make_payment(args.name, words, terms, check).await?;
+    require_standing(books, &paid).await?;
+    desk.session.report_paid(paid).await?;
     eprintln!("`treasury statement` shows this cash-out, and whether it has gone to the bank");
     Ok(())
+}
+
+/// Fails if an earlier command made this request, and its coins have since gone back.
+async fn require_standing(books: &Books, paid: &Paid) -> anyhow::Result<()> {
+    let output = paid.info.output.as_deref().filter(|_| paid.sent_before);
+    let Some(number) = output.and_then(|it| borsh::from_slice::<u64>(it).ok()) else {
+        return Ok(());
+    };
+    // The request may have run only while this command waited for it.
+    let client = books.client.at(Level::Confirmed);
+    let page = Reader::new(&client, books.reader.treasury()).cash_outs(Some(number - 1)).await?;
+    let fate = match page.first().map(|(it, _)| it.stage) {
+        Some(CashOutStage::Cancelled) => "was cancelled",
+        Some(CashOutStage::Returned) => "was returned by the bank",
+        _ => return Ok(()),
+    };
+    bail!(
+        "nothing was asked for: the cash-out named {:?}, which is {}, {fate}, and its coins have gone \
+         back. To ask again, give --id and a new name",
+        paid.name,
+        books.reader.treasury().bank_reference(number)
+    )
 }
 
 pub(super) fn number_of(treasury: Treasury, reference: &str) -> anyhow::Result<u64> {
@@ -113,11 +141,11 @@ pub(super) async fn describe_in_line(
     Ok(())
 }
 
-pub(super) fn describe(books: &Books, all: &[CashOut], notes: &mut Notes) {
-    let mut in_json = Vec::new();
-    for CashOut { number, member, amount, currency, time_ms, stage, .. } in all {
-        let (reference, stage) =
-            (books.reader.treasury().bank_reference(number), stage_name(*stage));
+/// Notes each request under the reference that the bank has for it, once it is in one of the `runs`.
+pub(super) fn describe(books: &Books, all: &[CashOut], runs: &[BankRun], notes: &mut Notes) {
+    let (treasury, mut in_json) = (books.reader.treasury(), Vec::new());
+    for cash_out @ CashOut { member, amount, currency, time_ms, stage, .. } in all {
+        let (reference, stage) = (treasury.reference_of(runs, cash_out), stage_name(*stage));
         let (coins, time) = (books.coins(*amount), show::time(Timestamp(*time_ms)));
         let words = format!("{reference}: {coins} {currency} for {member:?}, of {time}; {stage}");
         notes.text.add("cash-out", words);

@@ -98,7 +98,7 @@ impl Subject {
                 }
                 if let PaymentKind::Returns { hash, .. } = order.kind {
                     let returns = reader.returns(hash).await?;
-                    cash_out::describe(books, &returns, notes);
+                    cash_out::describe(books, &returns, &books.reader.bank_runs().await?, notes);
                     if returns.iter().any(|it| it.stage == CashOutStage::Returned) {
                         add_obstacle("one of these has been credited again already", notes);
                     }

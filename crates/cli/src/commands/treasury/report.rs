@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
-use super::{cash_out, pay, rescue, sheet, staff};
+use super::{accounts, cash_out, pay, rescue, sheet, staff};
 use crate::{Global, show};
 
 const NOT_FOLLOWED: &str = "0.1.0 did not record what became of this member. If they are in the \
@@ -156,13 +156,15 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
     }
     let (dividends, unknown_dividends) = add_dividends(&books, &who, &mut notes).await?;
     let accounts = BTreeSet::from_iter(earlier.iter().map(|it| it.address).chain(address));
-    add_taken_back(&books, accounts, &mut notes).await?;
+    add_taken_back(&books, identity.as_ref(), accounts, &mut notes).await?;
     let (ballots, unknown_ballots) = add_ballots(&books, &who, &mut notes).await?;
     let named = if let Who::Address(address) = who { Some(address) } else { None };
     if let Some(address) = address.or(named) {
         cash_out::describe_in_line(&books, address, &mut notes).await?;
     }
-    cash_out::describe(&books, &books.reader.cash_outs_of(&who).await?, &mut notes);
+    let cash_outs = books.reader.cash_outs_of(&who).await?;
+    let runs = if cash_outs.is_empty() { Vec::new() } else { books.reader.bank_runs().await? };
+    cash_out::describe(&books, &cash_outs, &runs, &mut notes);
     let unknown = unknown_dividends.len() + unknown_ballots.len();
     if unknown > 0 {
         let (dividends, ballots) = (unknown_dividends.len(), unknown_ballots.len());
@@ -291,13 +293,20 @@ async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::R
     Ok((count, unknown))
 }
 
-/// What the board has taken back from these accounts while they were unclaimed. Only an archive knows that.
+/// What the board has taken back, while they were unclaimed, from these accounts and from any other that
+/// the member was moved from. Only an archive knows that.
 async fn add_taken_back(
     books: &Books,
+    identity: Option<&Identity>,
     mut accounts: BTreeSet<Address>,
     notes: &mut Notes,
 ) -> anyhow::Result<()> {
     let (client, register) = (&books.client, books.reader.treasury().register);
+    if let Some(identity) = identity {
+        let moved_from = accounts::earlier_accounts(&books.reader).await?.into_iter();
+        let own = moved_from.filter(|&(_, member)| member == identity.number);
+        accounts.extend(own.map(|(account, _)| Address::of_member(register, account)));
+    }
     if accounts.iter().all(|&it| account_number(register, it).is_none()) {
         return Ok(());
     }

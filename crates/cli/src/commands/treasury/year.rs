@@ -1,10 +1,10 @@
 //! `books` and `totals`: what a treasurer needs to close a year.
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use marrowgate_client::api::{Change, ErrorCode, INDEX_LAGS, Level};
-use marrowgate_treasury::books::{self, Period};
+use marrowgate_treasury::books::{self, Booked, Period};
 use marrowgate_treasury::totals::{self, MemberTotals};
-use marrowgate_treasury::{Error, PaymentKind, Reader};
+use marrowgate_treasury::{Ahead, Error, PaymentKind, Reader};
 use marrowgate_types::{Address, Amount};
 
 use super::books::Books;
@@ -81,9 +81,35 @@ pub(super) async fn books(args: Args, global: &Global) -> anyhow::Result<()> {
     table.finish(printed.map(|()| notes), global)
 }
 
+/// The payouts that began in `period`. It is an error if one of them is not final yet.
+async fn settled_payouts(reader: &Reader, period: Period) -> anyhow::Result<Vec<Booked>> {
+    let client = reader.client().at(Level::Confirmed);
+    let latest = Reader::new(&client, reader.treasury());
+    // Read in the order in which a payout moves on, so that none is missed on its way.
+    let mut running = client.computations().await?.computations.into_iter();
+    let mut unfinished = None;
+    if let Some(call) = running.find(|it| it.contract == reader.treasury().fund)
+        && let Some(order) = Ahead::read(&latest).await?.running.map(|it| it.order)
+        && order.kind.has_rows()
+        && period.range().contains(&client.block(call.started_height).await?.time)
+    {
+        unfinished = Some(order.id);
+    }
+    let landed = totals::counted(latest.payments().await?, period);
+    let settled = totals::counted(reader.payments().await?, period);
+    let mut ids = unfinished.into_iter().chain(landed.into_iter().map(|it| it.payment.order.id));
+    match ids.find(|id| settled.iter().all(|it| it.payment.order.id != *id)) {
+        Some(id) => bail!(
+            "the totals would lack the payout {id:?}, which began in this period and is unfinished: run \
+             this again once it is final"
+        ),
+        None => Ok(settled),
+    }
+}
+
 pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
     let (Books { reader, params, .. }, period) = args.open(global).await?;
-    let payments = totals::counted(reader.payments().await?, period);
+    let payments = settled_payouts(&reader, period).await?;
     let row_counts = payments.iter().map(|it| match it.payment.order.kind {
         PaymentKind::List(list) => list.rows,
         _ => it.payment.members,
