@@ -1,8 +1,8 @@
 //! Checks P6: when a computation ends, its call is run again without ever being frozen.
 //!
 //! There are states only between blocks. The one after a call's first block shows what the call
-//! saw, once the block's later deployments are taken back. A call is not run again if that block also
-//! changed the parameters, the contract's balance, its storage or one that it reads, or went on to cancel a
+//! saw, once the block's later deployments and new parameters are taken back. A call is not run again if that
+//! block also changed the contract's balance, its storage or one that it reads, or went on to cancel a
 //! call to it, or if the call had waited and so saw an earlier time of arrival. One that holds too much is given up.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,11 +47,10 @@ impl Reruns {
             if receipt.status == Status::Running && details.held == after.height() {
                 let sent = transactions.iter().find(|transaction| transaction.id() == receipt.id);
                 if let Some(sent) = sent
-                    && before.params() == after.params()
                     && !is_followed_by_a_cancel(receipt.id, details.contract, &outcome.receipts)
                     && is_undisturbed(details.contract, before, landed, after)?
                 {
-                    let seen = without_later(after, &outcome.receipts[at..])?;
+                    let seen = without_later(before, after, &outcome.receipts[at..])?;
                     self.live.insert(receipt.id, (seen, sent.body().clone()));
                     // It may have waited for a part of the block.
                     let earlier =
@@ -127,14 +126,14 @@ fn is_followed_by_a_cancel(id: TxId, contract: Address, receipts: &[Receipt]) ->
     })
 }
 
-/// The state after a block, less the contracts that its `later` receipts deployed. It is made anew even
+/// The state after a block, less new parameters and what its `later` receipts deployed. It is made anew even
 /// if there are none, since a state of earlier rules that has been read holds all that their move writes.
-fn without_later(after: &State, later: &[Receipt]) -> Result<State> {
+fn without_later(before: &State, after: &State, later: &[Receipt]) -> Result<State> {
     let deployed = Vec::from_iter(later.iter().filter_map(|it| match (&it.kind, &it.status) {
         (Kind::Deploy { contract }, Status::Succeeded) => Some(*contract),
         _ => None,
     }));
-    after.without(&deployed)
+    after.as_seen(&deployed, before.params())
 }
 
 fn is_undisturbed(

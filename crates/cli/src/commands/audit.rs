@@ -14,7 +14,7 @@ use crate::show::Fields;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Your own copy of the genesis. Without it the node's is trusted
+    /// Your own copy of the genesis, which is needed
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// The hash of a recent committee, from `chain show` on a node that you trust. It is needed after an
@@ -33,7 +33,10 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let trusted = args.genesis.as_deref().map(marrowgate_node::read_genesis).transpose()?;
+    let trusted = marrowgate_node::read_genesis(args.genesis.as_deref().context(
+        "a node that invents a genesis can invent a whole chain that passes: add --genesis FILE, with your \
+         own copy of the chain's genesis.json, from an operator whom you trust",
+    )?)?;
     let read = |path: &PathBuf| {
         std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
     };
@@ -56,7 +59,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         };
         let accounts = books.map(parse).transpose()?;
         let report =
-            audit::run_with(&client, trusted.as_ref(), scratch.path(), accounts, show).await?;
+            audit::run_with(&client, Some(&trusted), scratch.path(), accounts, show).await?;
         anyhow::Ok((report, decimals))
     };
     let (report, decimals) = tokio::select! {
@@ -64,7 +67,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         () = stopped => bail!("interrupted"),
     };
     check_trust(report.committees.iter(), args.committee).context("check --committee")?;
-    let mut text = describe(&report, trusted.is_some(), decimals);
+    let mut text = describe(&report, decimals);
     let agrees = report.complete && report.violations == 0;
     if let Some(span) = report.books.as_ref().filter(|_| agrees) {
         for file in [&args.books, &args.totals].into_iter().flatten() {
@@ -87,9 +90,8 @@ fn in_words(Span { treasury, from, to }: &Span) -> String {
     format!("from {from} to {}, and says nothing of later times (treasury {treasury})", time(*to))
 }
 
-fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
+fn describe(report: &Report, decimals: u8) -> Fields {
     let Report { genesis, height, continuations, longest_step_gap, computations, .. } = report;
-    let source = if own_genesis { "yours" } else { "the node's; give --genesis FILE to check it" };
     let rest = if report.complete { "all that were final" } else { "the next cannot be replayed" };
     let of_kind = |kind| {
         report.dividends.iter().filter(move |it| it.kind == kind).map(|it| dividend(it, decimals))
@@ -101,7 +103,7 @@ fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
     };
     let mut fields = Fields::default();
     fields
-        .add("genesis", format_args!("{genesis} ({source})"))
+        .add("genesis", format_args!("{genesis} (yours)"))
         .add("blocks", format_args!("{height} ({rest})"))
         .add("state root", report.state_root)
         .add("transactions", report.transactions)

@@ -37,7 +37,17 @@ fn an_audit_arrives_at_the_nodes_root_and_refuses_another_genesis() {
 fn an_audit_that_is_told_to_stop_removes_its_folder() {
     let dir = tempfile::tempdir().unwrap();
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let words = format!("audit --scratch . --api http://{}", silent.local_addr().unwrap());
+    let params = marrowgate_node::genesis_params(Default::default(), None, &[]).unwrap();
+    marrowgate_devnet::Devnet::create(
+        support::PROGRAM.as_ref(),
+        dir.path(),
+        &marrowgate_devnet::Plan::new(1, 0, params),
+    )
+    .unwrap();
+    let words = format!(
+        "audit --genesis genesis.json --scratch . --api http://{}",
+        silent.local_addr().unwrap()
+    );
     let mut audit = Running::start(dir.path(), &words);
     let _asked = silent.accept().unwrap();
     let folders = || {
@@ -63,7 +73,10 @@ fn an_audit_waits_for_the_seal_of_the_blocks_that_its_node_has_just_skipped() {
     until("a second segment", || (network.heights(0).1 > Height(67)).then_some(()));
     follower.start().unwrap();
     network.devnet.wait_ready(PATIENCE).unwrap();
-    let report = support::json(network.dir.path(), &format!("audit --api {}", follower.api()));
+    let report = support::json(
+        network.dir.path(),
+        &format!("audit --genesis genesis.json --api {}", follower.api()),
+    );
     assert_eq!(report["complete"], true, "{report}");
 }
 
@@ -84,7 +97,7 @@ fn a_node_that_joined_by_state_sync_is_audited_from_the_producers_pieces_or_gets
     // The blocks that it skipped are to be had once their segment is complete.
     let sealed = Height(first_height(4).unwrap().0.next_multiple_of(64));
     until("a seal", || (network.heights(4).1 > sealed).then_some(()));
-    let words = format!("audit --api {}", follower.api());
+    let words = format!("audit --genesis genesis.json --api {}", follower.api());
     let report = support::json(network.dir.path(), &words);
     assert_eq!([&report["violations"], &report["transactions"]], [0, 20], "{report}");
 

@@ -1,6 +1,8 @@
 //! States that lie inside a block. An audit needs them, and a chain has states only between blocks.
 
-use marrowgate_types::{Address, Rules};
+use std::sync::Arc;
+
+use marrowgate_types::{Address, Params, Rules};
 
 use crate::{Result, State};
 
@@ -10,9 +12,11 @@ impl State {
         Self::seal(self.ledger(), self.world_under(rules)?)
     }
 
-    /// This state as a call saw it, after which its block `deployed` these contracts.
-    pub fn without(&self, deployed: &[Address]) -> Result<Self> {
+    /// This state as a call saw it, after which its block `deployed` these contracts. A change of the
+    /// parameters takes effect as a block ends, so the call ran under the `params` of the state before.
+    pub fn as_seen(&self, deployed: &[Address], params: &Params) -> Result<Self> {
         let mut world = self.world();
+        Arc::make_mut(&mut world.charter).params = params.clone();
         world.facts.remove_contracts(deployed)?;
         Self::seal(self.ledger(), world)
     }

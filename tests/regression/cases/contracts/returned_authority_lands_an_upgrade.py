@@ -28,5 +28,5 @@ for contract, method in zip(deploy_all(owner, [OLD, OLD], upgradable=True), ("tr
     assert CONTROL or heir.do(hand(contract, owner))["status"] == "succeeded"
     assert net.status(id) == "running"
     say("the upgrade:", net.ended(id)["status"], net.ended(id).get("failure"))
-assert net.run("audit").returncode == 0
+assert net.run("audit", "--genesis", net.dir / "genesis.json").returncode == 0
 verdict(net.status(id) == "succeeded", "an upgrade landed after its term had ended", "it was undone")

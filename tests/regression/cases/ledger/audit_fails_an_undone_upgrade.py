@@ -24,4 +24,8 @@ wait_for(lambda: net.status(id) == ("succeeded" if CONTROL else "running"))
 fields = {"type": "set_authority", "contract": contract, "authority": heir}
 assert owner.do((bytes([8]) + decode(contract) + b"\1" + decode(heir), fields))["status"] == "succeeded"
 say("the upgrade:", net.ended(id)["status"], net.ended(id).get("failure"))
-verdict(net.run("audit").returncode != 0, "the audit fails a sound chain", "the audit passes")
+verdict(
+    net.run("audit", "--genesis", net.dir / "genesis.json").returncode != 0,
+    "the audit fails a sound chain",
+    "the audit passes",
+)

@@ -37,7 +37,7 @@ for _, it in deployments:
     net.reach(net.height() + 1)
 net.upgrade()
 began, peak = time.time(), 0
-audit = spawn(*net.command("audit"), stdout=subprocess.DEVNULL)
+audit = spawn(*net.command("audit", "--genesis", net.dir / "genesis.json"), stdout=subprocess.DEVNULL)
 while audit.poll() is None and peak < GIVE_UP_MB and time.time() < began + 120:
     with open(f"/proc/{audit.pid}/statm") as sizes:
         peak = max(peak, int(sizes.read().split()[1]) * resource.getpagesize() >> 20)

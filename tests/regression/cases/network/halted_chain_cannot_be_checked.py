@@ -30,5 +30,7 @@ net.start(4, trust_disk=True)
 is_read = until(lambda: net.get(f"/v1/accounts/{payee}", 4).get("balance") == "5000000", 20, 0.5)
 say("the follower on the backup answers", answer := net.get(f"/v1/accounts/{payee}", 4))
 assert CONTROL or not is_read or answer["stale"]
-is_audited &= bool(is_read) and net.run("audit", api=net.api(4)).returncode == 0
+is_audited &= (
+    bool(is_read) and net.run("audit", "--genesis", net.dir / "genesis.json", api=net.api(4)).returncode == 0
+)
 verdict(not is_audited, "the halted chain cannot be checked", "the halted chain and its backup are audited")

@@ -34,7 +34,7 @@ if not CONTROL:
 is_theirs = until(lambda: net.get(route)["keys"] == [own_at], 20)
 net.json("transfer", account, 6)
 paid = net.run("--account", account, "transfer", own_at, 1, key=own)
-assert net.run("audit").returncode == 0
+assert net.run("audit", "--genesis", net.dir / "genesis.json").returncode == 0
 verdict(
     not is_theirs or paid.returncode or net.balance(stolen_at),
     "the member could not shut the thief out",

@@ -32,4 +32,8 @@ shown, written = export(LATIN if CONTROL else "\u5c71\u7530 \u82b1\u5b50", "firs
 then_shown, then_written = export("Han\u0101ko Yamada", "second.xml")
 say(f"the file pays {written!r}, and with the name corrected {then_written!r}")
 assert then_written == (written or "Hanako Yamada")
-verdict(written not in shown or then_written not in then_shown, "a run was closed on a name that nobody was shown", "the name was shown first")
+verdict(
+    written not in shown or then_written not in then_shown,
+    "a run was closed on a name that nobody was shown",
+    "the name was shown first",
+)

@@ -12,7 +12,9 @@ net = Operators(1)
 coop, payer = Coop(net=net), ("--payer", "Valley", "--iban", "BE68539007547034")
 coop.do("dividend", 900, "--id", "dividend-2026")
 coop.do("bank offer", "--currency", "EUR")
-details = file("details.csv", "member,name,iban\n1001,Ada,NL91ABNA0417164300\n1002,Ben,DE02120300000000202051\n")
+details = file(
+    "details.csv", "member,name,iban\n1001,Ada,NL91ABNA0417164300\n1002,Ben,DE02120300000000202051\n"
+)
 members = {id: coop.join(id) for id in (1001, 1002)}
 net.json("backup", "--home", net.home(0), WORK / "backup")
 
@@ -32,4 +34,6 @@ if not CONTROL:
     assert net.ready(0, 60) == "ready"
 in_file, [shown] = pay(1002, "june"), coop.do("statement", 1002)["cash_outs"]
 say("the file has", in_file, "and the statement", shown["reference"])
-verdict(shown["reference"] != in_file, "the statement has another reference than the bank", "they are the same")
+verdict(
+    shown["reference"] != in_file, "the statement has another reference than the bank", "they are the same"
+)

@@ -34,6 +34,8 @@ if CONTROL:
 done = net.ended(id, 400)
 say(f"the call {done['status']} after {done['units']} units")
 say(f"the node is {net.state(0)}, with {net.megabytes()} MB")
-audit = subprocess.run([*CAP, *net.command("audit")], capture_output=True, text=True)
+audit = subprocess.run(
+    [*CAP, *net.command("audit", "--genesis", net.dir / "genesis.json")], capture_output=True, text=True
+)
 say("audit exits", audit.returncode, audit.stderr[:200], audit.stdout[-60:])
 verdict("memory allocation" in audit.stderr, "the audit ran out of memory", "the audit ended")

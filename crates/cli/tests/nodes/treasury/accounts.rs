@@ -72,7 +72,10 @@ impl Coop {
     }
 
     fn audit(&self) {
-        support::json(self.office.dir(), &format!("audit --api {}", self.office.network.api(0)));
+        support::json(
+            self.office.dir(),
+            &format!("audit --genesis genesis.json --api {}", self.office.network.api(0)),
+        );
     }
 }
 

@@ -94,7 +94,10 @@ fn a_board_pays_a_list_once_to_members_and_a_leaver_and_follows_a_move() {
     );
     office.write("list.csv", &export);
     assert_eq!(office.run("ann", &right)["decision"], "already_done");
-    let audit = support::json(office.dir(), &format!("audit --api {}", office.network.api(0)));
+    let audit = support::json(
+        office.dir(),
+        &format!("audit --genesis genesis.json --api {}", office.network.api(0)),
+    );
     assert_eq!(
         (&audit["violations"], &audit["dividends"][0]["each_paid_once"]),
         (&json!(0), &json!(true))

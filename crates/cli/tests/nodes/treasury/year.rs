@@ -76,8 +76,10 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
     assert_eq!(slip("m00001,"), Some("50.000000,10.000000,4.000000,36.000000"));
     assert_eq!(slip("m2,"), Some("61.000000,15.000000,0.000000,46.000000"));
 
-    let audit =
-        format!("audit --api {} --books books.csv --totals totals.csv", office.network.api(0));
+    let audit = format!(
+        "audit --genesis genesis.json --api {} --books books.csv --totals totals.csv",
+        office.network.api(0)
+    );
     let audit = |books: &str, totals: &str| {
         office.write("books.csv", books);
         office.write("totals.csv", totals);
@@ -121,7 +123,8 @@ fn the_books_have_a_list_that_pays_no_cash_and_an_auditor_finds_any_altered_cell
     let (books, _) = office.text(&format!("treasury books {treasury}"));
     let rows = Vec::from_iter(marrowgate_treasury::printed_rows(&books));
     assert_eq!(rows[3][1..7].join("|"), "list|refund|0.000000|1000.000000|4.000000|6.000000");
-    let audit = format!("audit --api {} --books books.csv", office.network.api(0));
+    let audit =
+        format!("audit --genesis genesis.json --api {} --books books.csv", office.network.api(0));
     let passes = |rows: &[Vec<String>]| {
         office.write("books.csv", &String::from_iter(rows.iter().map(|it| it.join(",") + "\n")));
         Ran::of(&mut command(office.dir(), &audit)).out.contains("agrees")
@@ -145,8 +148,10 @@ fn books_must_be_whole_up_to_their_closing_time_and_may_be_printed_early() {
     office.run("ann", &format!("treasury dividend {treasury} 50 --id q2"));
     let to = next_second(&office);
     let [books, totals] = ["books", "totals"].map(|what| print(what, &to));
-    let audit =
-        format!("audit --api {} --books books.csv --totals totals.csv", office.network.api(0));
+    let audit = format!(
+        "audit --genesis genesis.json --api {} --books books.csv --totals totals.csv",
+        office.network.api(0)
+    );
     let audit = |books: &str, totals: &str| {
         office.write("books.csv", books);
         office.write("totals.csv", totals);
