@@ -52,7 +52,11 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
         </ForMember>
       );
     case "add-key":
-      return <ForMember>{(it) => <AddKeyPage member={it} added={subject} />}</ForMember>;
+      return (
+        <ForMember>
+          {(it) => <AddKeyPage member={it} added={id || subject} meant={id && subject} />}
+        </ForMember>
+      );
     case "pay":
       return <ForMember>{(it) => <PayPage member={it} terms={parts as Terms} />}</ForMember>;
   }

@@ -9,7 +9,7 @@ export const routes = {
   member: to("member"),
   devices: to("devices"),
   cashOut: (...terms: string[]) => to("cash-out", ...terms),
-  addKey: (key: string) => to("add-key", key),
+  addKey: (account: string, key: string) => to("add-key", account, key),
   join: (fund: string, id = "") => to("join", fund, id),
   pay: (...terms: (string | undefined)[]) => to("pay", ...terms.map((term) => term ?? "")),
   request: (address: string) => to("request", address),

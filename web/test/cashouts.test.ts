@@ -21,7 +21,9 @@ const ids = [
   "cy",
   "di",
   "ed",
-  ...Array.from({ length: 19_995 }, (_, index) => `m${index}`),
+  "flo",
+  "gus",
+  ...Array.from({ length: 19_993 }, (_, index) => `m${index}`),
 ];
 await writeFile(sheet, ["member,shares", ...ids.map((id) => `${id},1`)].join("\n"));
 const totals = ["--members", "20000", "--total-shares", "20000"];
@@ -136,7 +138,7 @@ test("a cancel that waits behind a payout shows on any device, and says if it ca
   await see(/You have asked to cancel this|Cancel it/);
   await miss("Cancel it");
   await net.send({ type: "cancel", nonce: payout.nonce });
-  await see("In a bank run");
+  await see("Handed to the bank");
   await see("Too late to cancel");
 });
 
@@ -156,4 +158,37 @@ test("a cash-out that is refused after its wait stays in both lists, with the re
     const line = page.locator(".entry", { hasText: "Cash-out refused" });
     assert.match(await line.innerText(), /below the minimum.*6\.00/s);
   }
+});
+
+test("a cash-out in doubt is pointed out before the same amount is asked for again", async (t) => {
+  const { page, enter, amounts, press, see, miss, holdSending } = await member(t, "flo");
+  await enter("15");
+  const { held } = await holdSending();
+  await press("Cash out");
+  const release = await held;
+  await page.goBack();
+  await enter("15");
+  await see("You may have asked for");
+  await miss("You will be paid in");
+  release();
+  await until(async () => (await amounts()).length);
+  assert.deepEqual(await amounts(), ["15000000"]);
+});
+
+test("a member's own cancel is not called a refusal, and the sponsor's fee is not theirs", async (t) => {
+  const { page, account, enter, open, press, see, miss } = await member(t, "gus");
+  const payout = await beginPayout("q4");
+  await enter("50");
+  await press("Cash out");
+  const waiting = await until(async () => (await net.client.openCalls(account)).calls[0]);
+  await open("transaction", waiting.id);
+  await press(/cancel/i);
+  await press(/^Sign and cancel/);
+  await see("which was attached");
+  const returned = page.locator("dl > div", { has: page.getByText("Returned", { exact: true }) });
+  assert.match(await returned.innerText(), /\b50\.00 /);
+  await open("member");
+  await see("Cash-out cancelled");
+  await miss("Cash-out refused");
+  await net.send({ type: "cancel", nonce: payout.nonce });
 });

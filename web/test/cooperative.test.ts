@@ -133,7 +133,7 @@ test("members elect 3 of 2,000 candidates with one vote each, and one abstains",
       const terms = `${details} --id may --out ${out} --payer Coop --iban DE89370400440532013000`;
       const planned = JSON.stringify(await run("bank export", `${terms} --dry-run`));
       await run("bank export", `${terms} --new-payees ${/"code":"(.*?)"/.exec(planned)?.[1]}`);
-      await ada.see("In a bank run");
+      await ada.see("Handed to the bank");
       await ada.miss("Cancel it");
       const reference = /<EndToEndId>(.*?)</.exec(await readFile(out, "utf8"))?.[1];
       await approve(t, "bank return", `${reference} --id back`, [

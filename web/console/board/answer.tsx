@@ -17,6 +17,7 @@ import { Coins, Loaded, Notice, Text, TransactionLink } from "../parts/basics.ts
 import { Deliberate } from "../parts/deliberate.tsx";
 import { Place, Progress } from "../parts/progress.tsx";
 import { type Attempt, signAndSend } from "../sent.ts";
+import { ChangedEffect, type Effects } from "./effects.tsx";
 
 /** What an attempt's `choice` stands for. */
 const [REVOCATION, APPROVAL, REJECTION] = [0, 1, 2];
@@ -92,11 +93,12 @@ interface Props {
   proposal: Proposal;
   officer: Address;
   subject: string;
+  effects: Effects;
   /** Whether an answer from this browser is on its way. */
   busy: boolean;
 }
 
-export function Answer({ board, proposal, officer, subject, busy }: Props) {
+export function Answer({ board, proposal, officer, subject, effects, busy }: Props) {
   const { terms, moving } = useChain();
   const [trouble, setTrouble] = useState<string | null>(null);
   const [signing, setSigning] = useState(false);
@@ -127,9 +129,12 @@ export function Answer({ board, proposal, officer, subject, busy }: Props) {
   const send = async (action: Action, choice: number) => {
     setTrouble(null);
     setSigning(true);
-    await signAndSend(officer, action, { subject, choice }).catch((error) =>
-      setTrouble(messageOf(error)),
-    );
+    try {
+      if (choice !== APPROVAL || (await effects.isAsShown()))
+        await signAndSend(officer, action, { subject, choice });
+    } catch (error) {
+      setTrouble(messageOf(error));
+    }
     setSigning(false);
   };
   const isIdle = moving && !busy && !signing;
@@ -186,11 +191,12 @@ export function Answer({ board, proposal, officer, subject, busy }: Props) {
         {!obstacle && loading > 0n && (
           <p>This tab then loads the rows, so keep it open until that is done.</p>
         )}
+        <ChangedEffect effects={effects} />
         <div class="actions">
           <Deliberate
             primary
             press={() => send(approval, APPROVAL)}
-            disabled={!isIdle || !isAffordable || obstacle !== null}
+            disabled={!isIdle || !isAffordable || obstacle !== null || !effects.value}
           >
             Sign and approve
           </Deliberate>

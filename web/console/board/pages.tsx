@@ -1,9 +1,10 @@
 // The board's pages: what waits for approval, and one proposal with its rows.
 
+import type { ComponentChildren as Children } from "preact";
 import { useEffect, useMemo } from "preact/hooks";
 import type { Proposal } from "../../client/board.ts";
 import { type Fate, fateOf, runningProposals } from "../../client/fates.ts";
-import { Board, listOf, type Treasury } from "../../client/index.ts";
+import { type Address, Board, listOf, type Treasury } from "../../client/index.ts";
 import { useKey } from "../device.ts";
 import { count, moment } from "../format.ts";
 import { node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
@@ -15,7 +16,7 @@ import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { isMoving, isOver, useAttempts } from "../sent.ts";
 import { Answer, isOutdated, Outcome } from "./answer.tsx";
-import { Effects } from "./effects.tsx";
+import { EffectFact, type Effects, useEffects } from "./effects.tsx";
 import { RestOfImport } from "./loading.tsx";
 import { useOfficer } from "./officer.ts";
 import { RestOfRecovery } from "./recovery.tsx";
@@ -78,10 +79,12 @@ function Details({
   board,
   proposal,
   threshold,
+  effects,
 }: {
   board: Board;
   proposal: Proposal;
   threshold: number;
+  effects: Effects;
 }) {
   const order = proposal.part === "fund" ? proposal.action.order : null;
   const { value } = useLoad(
@@ -113,7 +116,7 @@ function Details({
             <span class="mono">{list.root}</span>
           </Fact>
         )}
-        <Effects board={board} proposal={proposal} />
+        <EffectFact effects={effects} />
         <Fact name="Approvals">
           {proposal.approvers.length} of {threshold}
           {proposal.approvers.map((approver) => (
@@ -158,12 +161,54 @@ function Gone({ board, id }: { board: Board; id: string }) {
   return (
     <Loaded from={useLoad(load, [id], SLOW)}>
       {([final, fate]) => (
-        <Notice tone={fate === "done" ? "good" : "plain"}>
-          {FATES[fate]}
-          {final === fate ? "." : ", which is not final yet."}
-        </Notice>
+        <>
+          <Notice tone={fate === "done" ? "good" : "plain"}>
+            {FATES[fate]}
+            {final === fate ? "." : ", which is not final yet."}
+          </Notice>
+          <p class="soft">
+            Proposals with the very same terms share this page, which tells of the latest.
+          </p>
+        </>
       )}
     </Loaded>
+  );
+}
+
+/** A proposal beside the officer's answer. `officer` is null if the open key is no officer's. */
+function Pending(props: {
+  board: Board;
+  proposal: Proposal;
+  threshold: number;
+  officer: Address | null | undefined;
+  subject: string;
+  busy: boolean;
+  children: Children;
+}) {
+  const { board, proposal, threshold, officer, subject, busy } = props;
+  const [effects, key] = [useEffects(board, proposal), useKey()];
+  return (
+    <div class="pair">
+      <Card title="What is proposed">
+        <Details {...{ board, proposal, threshold, effects }} />
+      </Card>
+      <Card title="Your answer">
+        {officer ? (
+          <Answer {...{ board, proposal, officer, subject, effects, busy }} />
+        ) : (
+          officer === null && (
+            <>
+              <p>
+                {key ? "This key is no officer's. " : ""}Open an officer's key to approve or revoke
+                this.
+              </p>
+              <KeyForm />
+            </>
+          )
+        )}
+        {props.children}
+      </Card>
+    </div>
   );
 }
 
@@ -216,27 +261,9 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
                   A payment with this id has been made, so no approval can carry this out.
                 </Notice>
               )}
-              <div class="pair">
-                <Card title="What is proposed">
-                  <Details board={board} proposal={proposal} threshold={threshold} />
-                </Card>
-                <Card title="Your answer">
-                  {officer ? (
-                    <Answer {...{ board, proposal, officer, subject, busy }} />
-                  ) : (
-                    officer === null && (
-                      <>
-                        <p>
-                          {key ? "This key is no officer's. " : ""}Open an officer's key to approve
-                          or revoke this.
-                        </p>
-                        <KeyForm />
-                      </>
-                    )
-                  )}
-                  {last && !isOutdated(last, proposal) && outcome}
-                </Card>
-              </div>
+              <Pending key={id} {...{ board, proposal, threshold, officer, subject, busy }}>
+                {last && !isOutdated(last, proposal) && outcome}
+              </Pending>
               <Rows board={board} proposal={proposal} />
             </div>
           );

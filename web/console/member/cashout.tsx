@@ -16,10 +16,11 @@ import {
 import { CURRENCY, day, coins as inCoins } from "../format.ts";
 import { confirmed, LIVE, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
+import { Deliberate } from "../parts/deliberate.tsx";
 import { Paged } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
-import { signAndSend } from "../sent.ts";
-import { ComingCashOuts, cashOutSubject, StrayCashOuts } from "./coming.tsx";
+import { isOver, signAndSend } from "../sent.ts";
+import { ComingCashOuts, cashOutSubject, cashOutsOf, StrayCashOuts } from "./coming.tsx";
 import { doneBy, SendOnce, seriesOf, useOnce } from "./once.tsx";
 import { sentence } from "./parts.tsx";
 import type { Membership } from "./passkey.ts";
@@ -43,7 +44,7 @@ const NOT_OFFERED = "The cooperative does not offer this now.";
 const STAGES = {
   Asked: "Waits for the next bank run",
   Cancelled: "Cancelled, and back in your balance",
-  Exported: "In a bank run",
+  Exported: "Handed to the bank",
   Returned: "Returned by the bank, and back in your balance",
 };
 
@@ -151,6 +152,22 @@ function Request({ member, treasury, coins, occasion, listed }: LinkProps & List
     const [link, time] = [routes.cashOut(coins, occasion), status.confirmed?.time];
     await signAndSend(member.account, action, { subject, name, link, time, amount }, { nonce });
   };
+  const [shown, setShown] = useState<string[]>([]);
+  const isUnsent = once.series.value?.user === null && once.own.every(isOver);
+  const twin = once.attempts.find(
+    (it) => it.amount === amount && !once.own.includes(it) && !isOver(it) && !shown.includes(it.id),
+  );
+  if (isUnsent && twin) {
+    return (
+      <>
+        <Notice tone="warn">
+          You may have asked for <Coins amount={amount} /> already, and that is not final yet.{" "}
+          <a href={twin.link}>See that request</a>.
+        </Notice>
+        <Deliberate press={() => setShown([...shown, twin.id])}>Ask a second time</Deliberate>
+      </>
+    );
+  }
   return (
     <>
       <p class="large">
@@ -190,23 +207,6 @@ function Request({ member, treasury, coins, occasion, listed }: LinkProps & List
       </SendOnce>
     </>
   );
-}
-
-/** Each of a member's cash-outs, once. It waits, is then confirmed, and is then final. */
-async function cashOutsOf({ member, treasury }: Props) {
-  const who = { Address: member.account };
-  for (;;) {
-    const waiting = await treasury.waitingCashOuts(member.account);
-    const [recorded, final] = await Promise.all([
-      treasury.cashOutsOf(who, "confirmed"),
-      treasury.cashOutsOf(who, "final"),
-    ]);
-    // One that stopped waiting between these reads could be counted twice.
-    const still = waiting.length > 0 ? await treasury.waitingCashOuts(member.account) : [];
-    if (still.length !== waiting.length) continue;
-    const recent = recorded.filter((it) => !final.some(({ number }) => number === it.number));
-    return { coming: [...waiting, ...recent.map(({ amount }) => amount)], final };
-  }
 }
 
 /** The button that takes a request back, or what came of pressing it on any device. */
@@ -273,7 +273,11 @@ function Earlier({ member, treasury, listed }: Props & Listed) {
 }
 
 export function CashOutPage(props: LinkProps) {
-  const listed = useLoad(() => cashOutsOf(props), [props.member.account], LIVE);
+  const listed = useLoad(
+    () => cashOutsOf(props.treasury, props.member.account),
+    [props.member.account],
+    LIVE,
+  );
   return (
     <>
       <Heading title="Cash out" />

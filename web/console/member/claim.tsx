@@ -148,8 +148,14 @@ function NewDevice({ treasury, account, id }: { treasury: Address; account: Addr
   return (
     <>
       <Card title="If you still have your other device">
-        <p>Scan this with it, and approve. This page then goes on by itself.</p>
-        <SharedLink route={routes.addKey(made.key)} label="The code that adds this device" />
+        <p>
+          This device is set up for member <Text>{id}</Text>. Scan this with the other one, and
+          approve. This page then goes on by itself.
+        </p>
+        <SharedLink
+          route={routes.addKey(account, made.key)}
+          label="The code that adds this device"
+        />
       </Card>
       <Card title="If you have lost it">
         {replacing ? (

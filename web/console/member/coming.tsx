@@ -3,7 +3,7 @@
 // One that waits behind a payout has already left the balance. A member who saw it nowhere would ask again.
 // One that is then refused leaves no record there, and the member would go on waiting for the bank.
 
-import type { Address, Amount } from "../../client/index.ts";
+import type { Address, Amount, Treasury } from "../../client/index.ts";
 import { day } from "../format.ts";
 import { useChain } from "../node.ts";
 import { Coins, Reason } from "../parts/basics.tsx";
@@ -31,7 +31,7 @@ export function StrayCashOuts(props: { account: Address; withinMs?: number }) {
           <a key={id} class="entry" href={link}>
             <span>
               {info
-                ? "Cash-out refused, and back in your balance"
+                ? `Cash-out ${info.failure?.code === "cancelled" ? "cancelled" : "refused"}, and back in your balance`
                 : "Cash-out that may have been sent"}
               <small class="soft">
                 {day(time ?? 0)} ·{" "}
@@ -45,6 +45,23 @@ export function StrayCashOuts(props: { account: Address; withinMs?: number }) {
         ))}
     </>
   );
+}
+
+/** Each of a member's cash-outs, once. It waits, is then confirmed, and is then final. */
+export async function cashOutsOf(treasury: Treasury, account: Address) {
+  const who = { Address: account };
+  for (;;) {
+    const waiting = await treasury.waitingCashOuts(account);
+    const [recorded, final] = await Promise.all([
+      treasury.cashOutsOf(who, "confirmed"),
+      treasury.cashOutsOf(who, "final"),
+    ]);
+    // One that stopped waiting between these reads could be counted twice.
+    const still = waiting.length > 0 ? await treasury.waitingCashOuts(account) : [];
+    if (still.length !== waiting.length) continue;
+    const recent = recorded.filter((it) => !final.some(({ number }) => number === it.number));
+    return { coming: [...waiting, ...recent.map(({ amount }) => amount)], final };
+  }
 }
 
 export function ComingCashOuts({ amounts }: { amounts: (Amount | null)[] }) {

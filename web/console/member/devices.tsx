@@ -6,7 +6,7 @@ import { type AccountKeys, addressBytes, type KeyChange } from "../../client/ind
 import { keysOf } from "../actors.ts";
 import { duration, moment, shorten } from "../format.ts";
 import { confirmed, SETTLED, SLOW, useChain, useLoad, useOnChange } from "../node.ts";
-import { Card, Heading, Loaded, Notice } from "../parts/basics.tsx";
+import { Card, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { routes } from "../routes.ts";
 import { signAndSend } from "../sent.ts";
@@ -263,17 +263,26 @@ export function DevicesPage({ member }: { member: Membership }) {
   );
 }
 
-export function AddKeyPage({ member, added }: { member: Membership; added: string }) {
+/** `meant` is the account for which the new device was set up, if its link names one. */
+export function AddKeyPage(props: { member: Membership; added: string; meant: string }) {
+  const { member, added, meant } = props;
   addressBytes(added);
   const keys = useKeys(member);
+  const id = useLoad(() => idOf(member.treasury, member.account), [member.account], SETTLED).value;
+  const who = id ? `member ${id}` : shorten(member.account);
   const show = (found: AccountKeys) =>
-    found.keys.includes(added) ? (
+    meant && meant !== member.account ? (
+      <Notice tone="bad">
+        That device was set up for another member, and this one is signed in as <Text>{who}</Text>.
+        Set it up again with the code under <a href={routes.devices}>Your devices</a>.
+      </Notice>
+    ) : found.keys.includes(added) ? (
       <Notice tone="good">That device can now use your account.</Notice>
     ) : (
       <Card title="Is this your own device?">
         <Notice tone="warn">
-          It will be able to spend all your money. Go on only if you have just scanned this code
-          from your own screen. If someone sent you this link, close it.
+          It will be able to spend all your money, as <Text>{who}</Text>. Go on only if you have
+          just scanned this code from your own screen. If someone sent you this link, close it.
         </Notice>
         <p class="mono">{added}</p>
         <Change member={member} change={{ type: "add", key: added }}>

@@ -7,7 +7,7 @@ import { confirmed, type Loading, node, SETTLED, SLOW, useLoad, useOnChange } fr
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
 import { routes } from "../routes.ts";
-import { ComingCashOuts, ComingPayments, StrayCashOuts } from "./coming.tsx";
+import { ComingCashOuts, ComingPayments, cashOutsOf, StrayCashOuts } from "./coming.tsx";
 import type { Membership } from "./passkey.ts";
 
 const PAGE_TRANSACTIONS = 20;
@@ -115,7 +115,7 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
   const bank = useLoad(hasBank, [treasury?.address], (has) => (has ? null : SLOW()));
   const identity = useLoad(async () => treasury?.identity(who), [treasury?.address], SLOW).value;
   const waiting = useLoad(
-    async () => treasury?.waitingCashOuts(account),
+    async () => treasury && (await cashOutsOf(treasury, account)).coming,
     [treasury?.address, account],
     SLOW,
   );

@@ -79,12 +79,20 @@ function EarlierHolder(props: Props & { id: string; present: Row | null; none?: 
   };
   const found = useLoad(search, [Number(asked), from], SETTLED);
   const ofPresent = none ?? <Paying dividend={dividend} row={present} />;
+  const both = (earlier: Row) => (
+    <>
+      {present && (
+        <>
+          <p class="soft">The member who has this id now had another one then.</p>
+          {ofPresent}
+        </>
+      )}
+      {(present || !none) && <p class="soft">Another member had this id then.</p>}
+      <Paying dividend={dividend} row={earlier} />
+    </>
+  );
   if (asked) {
-    return (
-      <Loaded from={found}>
-        {(found) => (found?.row ? <Paying dividend={dividend} row={found.row} /> : ofPresent)}
-      </Loaded>
-    );
+    return <Loaded from={found}>{(found) => (found?.row ? both(found.row) : ofPresent)}</Loaded>;
   }
   return (
     <>
@@ -217,7 +225,8 @@ function Paid(props: Props) {
       </p>
       <p class="soft">
         It began in block <BlockLink height={height} /> on {moment(time_ms)}, and paid by the
-        register as it was when it was proposed.
+        register as it was when it was proposed
+        {particulars && `, on ${moment(particulars.record_ms)}`}.
       </p>
       <div class="figures">
         {Object.entries({

@@ -59,10 +59,12 @@ function Margin({ margin, before }: { margin: number | null; before: string }) {
   );
 }
 
-function Report({ stale, seen_by, margin, block_margin, producers }: Producers) {
+function Report({ isOld, ...report }: Producers & { isOld: boolean }) {
+  const { stale, seen_by, margin, block_margin, producers } = report;
   // A follower judges by the blocks, so without new ones it knows nothing.
   const { moving } = useChain();
-  const blind = seen_by === null && (!moving || producers.some((it) => it.condition === UNKNOWN));
+  const blind =
+    isOld || (seen_by === null && (!moving || producers.some((it) => it.condition === UNKNOWN)));
   const shown = producers.map((it) => (blind ? { ...it, healthy: false, condition: UNKNOWN } : it));
   return (
     <>
@@ -80,7 +82,10 @@ function Report({ stale, seen_by, margin, block_margin, producers }: Producers) 
         <Margin margin={blind ? null : margin} before="finality" />
         <Margin margin={blind ? null : block_margin} before="blocks" />
       </div>
-      <Card title="Health" aside="A restart is safe while the margin for finality is above 0">
+      <Card
+        title="Health"
+        aside={!blind && "A restart is safe while the margin for finality is above 0"}
+      >
         <Table items={shown} columns={COLUMNS} />
       </Card>
     </>
@@ -93,7 +98,7 @@ export function ProducersPage() {
     <>
       <Heading title="Producers" />
       <ProposedChanges />
-      <Loaded from={seen}>{(producers) => <Report {...producers} />}</Loaded>
+      <Loaded from={seen}>{(producers) => <Report {...producers} isOld={!!seen.old} />}</Loaded>
     </>
   );
 }

@@ -82,7 +82,7 @@ function Standing({ info: { status, waiting, progress, failure, fee }, cancelled
 
 /** The API's `refund` is only the unused fee. A call that fails returns its attached money too. */
 function Returned({
-  info: { refund, failure },
+  info: { refund, failure, payer },
   action,
 }: {
   info: TransactionInfo;
@@ -90,11 +90,20 @@ function Returned({
 }) {
   const undone = failure && !UNPAID.includes(failure.code);
   const attached = BigInt(undone && action?.type === "call" ? action.value : 0);
-  if (attached === 0n) {
-    return refund === "0" ? null : (
-      <Fact name="Unused fee returned">
-        <Coins amount={refund} />
-      </Fact>
+  if (attached === 0n || payer) {
+    return (
+      <>
+        {attached > 0n && (
+          <Fact name="Returned">
+            <Coins amount={attached} />, which was attached
+          </Fact>
+        )}
+        {refund !== "0" && (
+          <Fact name={payer ? "Unused fee returned to its payer" : "Unused fee returned"}>
+            <Coins amount={refund} />
+          </Fact>
+        )}
+      </>
     );
   }
   return (

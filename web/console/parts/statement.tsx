@@ -65,7 +65,11 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
   const terms = termsOf(dividend.order);
   if (!row) {
     return (
-      <p class="soft">{terms ? "Not a member when this dividend began." : "Not in this list."}</p>
+      <p class="soft">
+        {terms
+          ? "Not a member on its record date, when this dividend was proposed."
+          : "Not in this list."}
+      </p>
     );
   }
   const gross = grossOf(row);

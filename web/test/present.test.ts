@@ -1,0 +1,80 @@
+// A page shows what the chain would do now, and who is meant. In Chromium, on real nodes.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Key, memberAddress, Treasury } from "../client/index.ts";
+import { launch, visit } from "./browser.ts";
+import { Devnet, until } from "./devnet.ts";
+import { claim, phone, site } from "./phone.ts";
+import { file, SmallCoop, signedBy } from "./small-coop.ts";
+import { card, omits, says } from "./words.ts";
+
+const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
+after(() => Promise.all([net.stop(), browser.close()]));
+
+test("an approval takes a second look if its figure has changed since it was shown", async (t) => {
+  const [ann, bob] = [await net.key(), await net.user("100")];
+  const coop = await SmallCoop.create(net, ["ada"]);
+  const treasury = (await Treasury.open(net.client, coop.fund)) ?? assert.fail();
+  const asBob = await signedBy(net, bob);
+  await net.run("transfer", ann.address, "0", ...asBob);
+  await coop.run("officers", ann.address, bob.address, "--threshold", "2");
+  const { proposal = "" } = await coop.run("take-back", "--sponsor", ...asBob);
+  const tab = await visit(t, browser, net.api);
+  await tab.open("proposal", coop.fund, proposal);
+  await tab.useKey(ann);
+  await says(tab, /^5\.00 coins$/);
+  await net.run("transfer", memberAddress(treasury.register.info.address, 0), "400");
+  await tab.press("Sign and approve");
+  await says(tab, /It said “In all: 5\.00 coins”, and now says “In all: 405\.00 coins”/);
+  await omits(tab, /Your approval/);
+  assert.equal((await net.client.account(coop.fund)).balance, "1000000000");
+  await tab.press("Sign and approve");
+  await until(async () => (await net.client.account(coop.fund)).balance === "1405000000");
+});
+
+test("a past dividend shows both members who have had an id, and its record date", async (t) => {
+  const [ada, ben, cy] = [Key.generate().address, Key.generate().address, Key.generate().address];
+  const fund = await net.createTreasury([
+    ["1001", ada, 10],
+    ["1002", ben, 20],
+    ["1003", cy, 30],
+  ]);
+  const coop = new SmallCoop(net, fund);
+  await coop.run("dividend", "600", "--id", "spring");
+  const sheet = (...rows: string[]) => file(net, ["member,address,shares", ...rows]);
+  const totals = ["--members", "2", "--total-shares", "30", "--yes"];
+  await coop.run("import", await sheet(`1001,${ada},10`, `1002,${ben},20`), ...totals);
+  await coop.run("import", await sheet(`1001,${ada},10`, `1003,${ben},20`), ...totals);
+  const tab = await visit(t, browser, net.api);
+  await tab.open("dividend", fund, "spring");
+  await says(tab, /when it was proposed, on /);
+  await tab.page.getByLabel("Id or address").fill("1003");
+  await tab.press("Look up");
+  await tab.see("Another member had this id then");
+  const part = await tab.page.locator(card("A member's part")).innerText();
+  assert.match(part, /has this id now.*200\.00.*had this id then.*300\.00/s);
+});
+
+test("a device that was set up for one member cannot be added to another", async (t) => {
+  const [coop, url] = [await SmallCoop.create(net, ["1007", "1008"]), await site(t, net)];
+  const [own, added] = [await phone(t, browser, url, true), await phone(t, browser, url, true)];
+  await claim(own, (await coop.invite("1007")).link);
+  await coop.claimWithKey("1008");
+  await added.open("join", coop.fund, "1008");
+  await added.press("Make a passkey");
+  await added.see("set up for member 1008");
+  await own.follow((await added.page.locator(".qr").first().getAttribute("data-link")) ?? "");
+  await says(own, /set up for another member, and this one is signed in as member 1007/);
+  await own.miss("Yes, add my device");
+});
+
+test("the producers' page calls nobody healthy once its node does not answer", async (t) => {
+  const tab = await visit(t, browser, net.api);
+  await tab.open("producers");
+  await says(tab, /^healthy$/);
+  await net.pausing([0], async () => {
+    await says(tab, /^unknown$/, card("Health"));
+    await omits(tab, /healthy|A restart is safe/);
+  });
+});
