@@ -6,7 +6,7 @@
 
 **Cause.** The record date is kept with a proposal. A sole officer's one call both proposes and pays, and a cancel undoes all its writes.
 
-**Fix.** None. It needs an earlier call that only fixes the record date, which makes each such payout a block slower. That was weighed and not built.
-A sole officer who cancels in order to correct the register would then pay the uncorrected one with the same command, and nobody else reads the rows first. The manual promises a new record date here.
+**Fix.** The command first sends a call that only proposes, which costs a block. A sole officer who cancels in order to correct the register is told that the
+same id keeps its date, as a board is. See [pots](../pots.md#record-dates).
 
-**Test.** [`treasury/sole_officers_stop_moves_the_record_date`](../../tests/regression/cases/treasury/sole_officers_stop_moves_the_record_date.py), which is expected to fail.
+**Test.** [`treasury/sole_officers_stop_moves_the_record_date`](../../tests/regression/cases/treasury/sole_officers_stop_moves_the_record_date.py).

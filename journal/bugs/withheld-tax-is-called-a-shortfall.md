@@ -6,6 +6,6 @@
 
 **Cause.** crates/treasury/src/ahead.rs takes a dividend's gross amount off the balance, so what it withholds counts as spent. By reading, web/client/board.ts does the same.
 
-**Fix.** None has been tried yet.
+**Fix.** What is withheld now goes into [a pot](../pots.md), so no ordinary payment can count on it. A withdrawal from the pot is told that the payout must end first.
 
-**Test.** [`treasury/withheld_tax_is_called_a_shortfall`](../../tests/regression/cases/treasury/withheld_tax_is_called_a_shortfall.py), which is expected to fail.
+**Test.** [`treasury/withheld_tax_is_called_a_shortfall`](../../tests/regression/cases/treasury/withheld_tax_is_called_a_shortfall.py).

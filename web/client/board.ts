@@ -24,6 +24,7 @@ import {
   type PaymentOrder,
   type RegisterSummary,
   type Row,
+  recipientOf,
   type Treasury,
 } from "./treasury.ts";
 
@@ -385,9 +386,8 @@ export class Board {
     const failure = await this.#failure(proposal, officer);
     if (failure) return failure;
     if (proposal.part === "fund") {
-      const { kind } = proposal.action.order;
-      const isWithdrawal = typeof kind === "object" && "Withdrawal" in kind;
-      return this.#strands(isWithdrawal ? [kind.Withdrawal.to] : []);
+      const to = recipientOf(proposal.action.order);
+      return this.#strands(to ? [to] : []);
     }
     if (proposal.part !== "register") return null;
     const { action } = proposal;
@@ -435,11 +435,15 @@ export class Board {
 
   /** Why the fund could not pay `order` after the `earlier` payments, if it could not. */
   async #shortfall(order: PaymentOrder, earlier: PaymentOrder[]): Promise<string | null> {
-    const [{ balance }, kept] = await Promise.all([
+    const [{ balance }, kept, pots] = await Promise.all([
       this.#client.account(this.treasury.address),
       this.treasury.setAside("confirmed"),
+      this.treasury.pots("confirmed"),
     ]);
     const cost = async (it: PaymentOrder) => {
+      if (typeof it.kind === "object" && ("Draw" in it.kind || "Release" in it.kind)) return 0n;
+      // What a list holds back goes into the pots, and so must be there too.
+      if (pots && listOf(it)) return BigInt(it.amount);
       const whole = costOf(
         it,
         it.kind === "Grant" ? (await this.#prospect(it)).record.members : "0",
@@ -448,7 +452,8 @@ export class Board {
       // A return's coins may be among those that are set aside.
       return isReturn ? (whole > BigInt(kept) ? whole - BigInt(kept) : 0n) : whole;
     };
-    let left = BigInt(balance) > BigInt(kept) ? BigInt(balance) - BigInt(kept) : 0n;
+    const free = BigInt(balance) - BigInt(kept) - BigInt(pots?.total ?? 0);
+    let left = free > 0n ? free : 0n;
     const made = new Set<string>();
     for (const it of earlier) {
       // Asked after the balance was read, so that a payment which lands now counts only once.
@@ -456,6 +461,7 @@ export class Board {
       const amount = await cost(it);
       if (amount > left) continue;
       left -= amount;
+      if (typeof it.kind === "object" && "Release" in it.kind) left += BigInt(it.amount);
       made.add(it.id);
     }
     if (made.has(order.id)) return "a payment with its id is approved already, and is under way";

@@ -64,8 +64,26 @@ export interface PaymentOrder {
     | { Withdrawal: { to: Address } }
     | { DividendWith: Terms }
     | { List: List }
-    | { Returns: { hash: string; count: number } };
+    | { Returns: { hash: string; count: number } }
+    | { Draw: { from: Pot; to: Address } }
+    | { Earmark: { into: Pot } }
+    | { Release: { from: Pot } };
   amount: Amount;
+}
+
+/** Coins in the fund that ordinary payments cannot spend. */
+export type Pot = "Tax" | "Equity";
+
+export interface Pots {
+  total: Amount;
+  tax: Amount;
+  equity: Amount;
+}
+
+/** The one address that a withdrawal pays, or null for any other payment. */
+export function recipientOf({ kind }: PaymentOrder): Address | null {
+  if (typeof kind !== "object") return null;
+  return "Withdrawal" in kind ? kind.Withdrawal.to : "Draw" in kind ? kind.Draw.to : null;
 }
 
 /** A dividend's terms, or null for any other payment. */
@@ -283,6 +301,12 @@ export class Treasury {
   /** The money that is kept for cash-outs, which no payment may spend. */
   setAside(level?: Level): Promise<Amount> {
     return this.fund.view("set_aside", {}, level);
+  }
+
+  /** What the pots hold, or null if the fund is of a release that had none. */
+  pots(level?: Level): Promise<Pots | null> {
+    const hasPots = this.fund.methods.some(({ name }) => name === "pots");
+    return hasPots ? this.fund.view("pots", {}, level) : Promise.resolve(null);
   }
 
   /** The dividend, grant or withdrawal with this id, if it has been paid. */

@@ -19,7 +19,7 @@ use marrowgate_treasury_types::{
     Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Basis, Count, Decision, Fate,
     LastVote, MAX_CHOICES, MAX_ID_BYTES, MAX_QUESTION_BYTES, MAX_REPLACED, MAX_SEATS, Member,
     NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Quorum, RecordDate, Slate, SlateChunk,
-    Standing, Tally, Who,
+    Standing, Tally, Who, check_label, skeleton,
 };
 use treasury_core::approvals::{Approvals, Proposals, require_no_cancel_meanwhile};
 use treasury_core::identity::Claim;
@@ -394,7 +394,10 @@ fn check_opening(id: &String, question: &Question, rules: &BallotRules) -> Optio
         require!(details.rules == *rules, "{id} has other rules or candidates: use a new id");
         return Some(ballot);
     }
-    labels::check(id);
+    if let Err(why) = check_label(id) {
+        fail!("an id {why}");
+    }
+    labels::check(id, &skeleton(id));
     let Question { text, choices, closes_ms } = question;
     let fits = (1..=MAX_QUESTION_BYTES).contains(&text.len());
     require!(fits, "a question takes 1 to {MAX_QUESTION_BYTES} bytes");
@@ -429,7 +432,7 @@ fn open(id: String, question: Question, rules: BallotRules, roll: Register) -> B
     let (members, total_shares, height) = (summary.members, summary.total_shares, context().height);
     require!(members > 0, "nobody could vote: import members first");
     roll.0.keep(&id);
-    labels::enter(&id);
+    labels::enter(&id, &skeleton(&id));
     let number = BALLOT_COUNT.get().unwrap_or(0);
     BALLOT_COUNT.set(&(number + 1));
     let ballot = Ballot { id, question, height, members, total_shares, closed: false, tally: None };

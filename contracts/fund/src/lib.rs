@@ -8,13 +8,14 @@
 mod cash_outs;
 mod lists;
 mod payout;
+mod pots;
 mod rows;
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     BankRun, Basis, CASH_OUT_MEMO, CashOut, CashOutTerms, Decision, Digest, Fate, FundAction,
-    ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Proposal, ProposalId,
-    Prospect, Row, StatementLine, Terms, Upload, Who, check_new_name, check_title,
+    ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Pots, Proposal,
+    ProposalId, Prospect, Row, StatementLine, Terms, Upload, Who, check_new_name, check_title,
 };
 use treasury_core::approvals::{Approvals, Place, Proposals};
 use treasury_core::layout::Register;
@@ -48,6 +49,16 @@ const TITLES: Map<[u8; 32], String> = Map::new(b't');
 const DIVIDENDS: Map<u32, String> = Map::new(b'd');
 const DIVIDEND_COUNT: Value<u32> = Value::new(b'n');
 
+/// What a call does about an order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    ProposeOnly,
+    /// Proposes it unless it is pending, and approves it.
+    Propose,
+    /// Approves its pending proposal.
+    Join,
+}
+
 #[contract]
 mod methods {
     use super::*;
@@ -68,32 +79,36 @@ mod methods {
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(order: Order) -> Decision<Payment> {
-        decide(order, None, None, false)
+        decide(order, None, None, Step::Propose)
     }
 
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(order: Order, basis: Basis) -> Decision<Payment> {
-        decide(order, None, Some(basis), false)
+        decide(order, None, Some(basis), Step::Propose)
     }
 
     /// The same with a title for people to read. Only that of the call which proposes the order is kept.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_titled_on(order: Order, title: String, basis: Basis) -> Decision<Payment> {
-        if let Err(why) = check_title(&title) {
-            fail!("a title {why}");
-        }
-        decide(order, Some(title), Some(basis), false)
+        decide(order, Some(title), Some(basis), Step::Propose)
+    }
+
+    /// Proposes without approving, as the staff does. A payout that is stopped keeps none of its writes, so
+    /// an officer who can pay alone fixes the record date with this first.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn propose_only_on(order: Order, title: Option<String>, basis: Basis) -> Decision<Payment> {
+        decide(order, title, Some(basis), Step::ProposeOnly)
     }
 
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal, None).order, None, None, true)
+        decide(APPROVALS.action(proposal, None).order, None, None, Step::Join)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal, Some(basis)).order, None, Some(basis), true)
+        decide(APPROVALS.action(proposal, Some(basis)).order, None, Some(basis), Step::Join)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -109,7 +124,7 @@ mod methods {
     /// Begins the upload of a list, and keeps the present register as its record date.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn begin_list(order: Order) {
-        check_new_id(&order.id, true);
+        check_new_id(&order.id);
         lists::begin(order);
     }
 
@@ -193,37 +208,45 @@ mod methods {
         order: Order,
         title: Option<String>,
         basis: Option<Basis>,
-        joins: bool,
+        step: Step,
     ) -> Decision<Payment> {
+        if let Some(Err(why)) = title.as_deref().map(check_title) {
+            fail!("a title {why}");
+        }
         if let Some(payment) = PAYMENTS.get(&order.id).filter(|paid| paid.order == order) {
             return Decision::AlreadyDone(payment);
         }
         let current = basis.filter(|basis| basis.is_current());
-        check_new_id(&order.id, current.is_some());
+        check_new_id(&order.id);
         check_terms(&order);
         let is_old_payout = current.is_none() && order.kind.pays_members();
         let revision = is_old_payout.then(|| REGISTER.settled().revision);
         let (key, action) = (hash_of(&order), FundAction { order, revision });
-        let stands = current.map(|_| joins || APPROVALS.is_pending(&action));
+        let stands = current.map(|_| step == Step::Join || APPROVALS.is_pending(&action));
         if stands == Some(false) {
             match title {
                 Some(title) => TITLES.insert(&key, &title),
                 None => TITLES.remove(&key),
             }
         }
-        APPROVALS.decide(action, basis, stands, |action, mandate| {
-            let FundAction { order, .. } = action;
-            let record = lists::record_of(&order).unwrap_or(mandate.record);
-            let (payment, particulars) = payout::pay(order, record, mandate.approvers);
-            enter(&payment, record);
-            PARTICULARS.insert(&payment.order.id, &particulars);
-            PAID_PROPOSALS.insert(&mandate.proposal, &payment.order.id);
-            let paid = Paid(payment);
-            emit(&paid);
-            let id = &paid.0.order.id;
-            emit(&Memo(id[..id.floor_char_boundary(MAX_MEMO_BYTES)].into()));
-            paid.0
-        })
+        APPROVALS.approving(step != Step::ProposeOnly).decide(
+            action,
+            basis,
+            stands,
+            |action, mandate| {
+                let FundAction { order, .. } = action;
+                let record = lists::record_of(&order).unwrap_or(mandate.record);
+                let (payment, particulars) = payout::pay(order, record, mandate.approvers);
+                enter(&payment, record);
+                PARTICULARS.insert(&payment.order.id, &particulars);
+                PAID_PROPOSALS.insert(&mandate.proposal, &payment.order.id);
+                let paid = Paid(payment);
+                emit(&paid);
+                let id = &paid.0.order.id;
+                emit(&Memo(id[..id.floor_char_boundary(MAX_MEMO_BYTES)].into()));
+                paid.0
+            },
+        )
     }
 
     #[view]
@@ -240,6 +263,11 @@ mod methods {
     #[view]
     fn set_aside() -> Amount {
         cash_outs::set_aside()
+    }
+
+    #[view]
+    fn pots() -> Pots {
+        pots::all()
     }
 
     /// A page of the cash-outs after a number, or else of those that no run covers. Each has its member's
@@ -428,12 +456,12 @@ fn check_payee(to: &Address) {
     }
 }
 
-/// A call that has waited since an earlier release may give any name that was allowed then.
-fn check_new_id(id: &String, is_current: bool) {
+/// A new name's skeleton is its lower case, so it still meets the names of any alphabet that were once paid.
+fn check_new_id(id: &String) {
     require!(!PAYMENTS.contains(id), "{id} was already paid, on other terms: use a new id");
-    labels::check(id);
+    labels::check(id, &id.to_ascii_lowercase());
     if let Err(why) = check_new_name(id) {
-        require!(!is_current, "the id {why}");
+        fail!("the id {why}");
     }
 }
 
@@ -441,12 +469,12 @@ fn check_new_id(id: &String, is_current: bool) {
 fn check_terms(order: &Order) {
     require!(order.amount > Amount::ZERO, "the amount is zero");
     match order.kind {
-        PaymentKind::Withdrawal { to } => check_payee(&to),
+        PaymentKind::Withdrawal { to } | PaymentKind::Draw { to, .. } => check_payee(&to),
         PaymentKind::List(list) => lists::require_whole(order, &list),
         PaymentKind::Returns { hash, count } => {
             cash_outs::check_returns(&hash, count, order.amount)
         }
-        PaymentKind::Grant => {}
+        PaymentKind::Grant | PaymentKind::Earmark { .. } | PaymentKind::Release { .. } => {}
         PaymentKind::DividendWith(terms) if terms == Terms::PLAIN || !terms.are_sound() => {
             fail!(
                 "the terms must round to a base unit or more, withhold less than all, and not be plain"
@@ -473,7 +501,7 @@ fn is_paid(order: &Order) -> bool {
 fn enter(payment: &Payment, record: Record) {
     let Order { id, kind, .. } = &payment.order;
     PAYMENTS.insert(id, payment);
-    labels::enter(id);
+    labels::enter(id, &id.to_ascii_lowercase());
     if kind.has_rows() {
         let number = DIVIDEND_COUNT.get().unwrap_or(0);
         DIVIDEND_COUNT.set(&(number + 1));

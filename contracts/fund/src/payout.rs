@@ -4,13 +4,13 @@
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    ListRows, Order, Particulars, Payment, PaymentKind, Portion, Terms, share_of,
+    ListRows, Order, Particulars, Payment, PaymentKind, Portion, Pot, Terms, share_of,
 };
 use treasury_core::layout::Register;
 use treasury_core::payees::Forwarding;
 use treasury_core::record_dates::Record;
 
-use crate::{REGISTER, cash_outs, lists};
+use crate::{REGISTER, cash_outs, lists, pots};
 
 /// By a payment's id and a row's address on the record date: the other address that was paid.
 #[collection]
@@ -31,6 +31,11 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
         "the treasury holds too little beside the cash-outs that wait, or that the bank may return: \
          transfer more to it first, or settle a bank run"
     );
+    require!(
+        cash_outs::set_aside() + pots::total() <= context.balance - cost,
+        "the treasury holds too little beside its pots, which no ordinary payment may spend: transfer \
+         more to it first, or withdraw with --from"
+    );
     let mut particulars = Particulars {
         record_ms: record.time_ms,
         withheld: Amount::ZERO,
@@ -41,6 +46,16 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
     let mut paid = cost;
     match order.kind {
         PaymentKind::Withdrawal { to } => transfer(&to, order.amount),
+        PaymentKind::Draw { from, to } => {
+            pots::take(from, order.amount);
+            transfer(&to, order.amount);
+            paid = order.amount;
+        }
+        PaymentKind::Earmark { into } => {
+            pots::fill(into, order.amount);
+            paid = Amount::ZERO;
+        }
+        PaymentKind::Release { from } => pots::take(from, order.amount),
         PaymentKind::Returns { .. } => cash_outs::credit_returns(freed),
         PaymentKind::Grant => payout().grant(),
         PaymentKind::Dividend => paid = payout().dividend(),
@@ -50,8 +65,11 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
         PaymentKind::List(list) => {
             payout().list();
             (particulars.withheld, particulars.retained) = (list.withheld, list.retained);
+            paid = order.net();
         }
     }
+    pots::fill(Pot::Tax, particulars.withheld);
+    pots::fill(Pot::Equity, particulars.retained);
     let (height, time_ms) = (context.height, context.time_ms);
     (Payment { order, paid, members, total_shares, height, time_ms }, particulars)
 }

@@ -234,12 +234,19 @@ pub struct Approvals<A> {
     register: Register,
     kept_by: KeptBy,
     proposals: Proposals<A>,
+    is_approving: bool,
 }
 
 impl<A: Action> Approvals<A> {
     /// The `proposals` of the officers of `register`.
     pub const fn new(proposals: Proposals<A>, register: Register, kept_by: KeptBy) -> Self {
-        Self { register, kept_by, proposals }
+        Self { register, kept_by, proposals, is_approving: true }
+    }
+
+    /// The same, for a call in which an officer approves what they propose only if it `is_approving`.
+    #[must_use]
+    pub fn approving(self, is_approving: bool) -> Self {
+        Self { is_approving, ..self }
     }
 
     /// What an approval that is signed now should name.
@@ -264,6 +271,7 @@ impl<A: Action> Approvals<A> {
         let key = (present.term.number, id);
         let known = self.proposals.get(&key);
         let was_known = known.is_some();
+        let had_record = known.as_ref().is_some_and(|it| it.1.0.is_some_and(Basis::is_current));
         let standing = known.filter(|(_, then)| {
             stands.unwrap_or_else(|| {
                 self.lapse_of_recorded(&present, &action, *then, Some(basis)).is_none()
@@ -274,10 +282,15 @@ impl<A: Action> Approvals<A> {
         let record = fixed.unwrap_or_else(|| Record::present(self.register));
         let is_officer = present.term.officers.addresses.contains(&context.caller);
         if needs_record {
+            require!(
+                fixed.is_some() || !had_record,
+                "this was proposed before, and lost its record date when it lapsed under rules 4. The \
+                 board may have read the earlier rows, so propose it under a new id"
+            );
             record_dates::check(&id, record, basis.revision);
         }
         let mut approvers = standing.map_or(vec![], |(proposal, _)| proposal.approvers);
-        if is_officer && !approvers.contains(&context.caller) {
+        if is_officer && self.is_approving && !approvers.contains(&context.caller) {
             approvers.push(context.caller);
         }
         let (approvals, threshold) = (approvers.len() as u8, present.term.officers.threshold);

@@ -1,7 +1,7 @@
 //! The description of a contract's methods and events.
 //!
-//! Types are written out in place and have no names, so none can refer to itself. The JSON
-//! parser's limit on nesting therefore bounds every recursion over a parsed type.
+//! A parsed type is written out in place and has no name, so none can refer to itself. The JSON
+//! parser's limit on nesting therefore bounds every recursion over one.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use wasmparser::{Parser, Payload};
 
-use crate::{BadInterface, BadValue, UnknownMethod};
+use crate::{BadInterface, BadValue, UnknownMethod, shared_types};
 
 /// The custom section that holds a module's interface, as JSON.
 pub const SECTION: &str = "marrowgate.interface";
@@ -44,7 +44,8 @@ fn custom_section<'a>(wasm: &'a [u8], name: &str) -> Result<Option<&'a [u8]>, Ba
     }
     Ok(None)
 }
-pub(crate) const VERSION: u32 = 1;
+/// The latest version of the section. It differs from the first only in its [`shared_types`].
+pub(crate) const VERSION: u32 = 2;
 pub(crate) const MAX_SECTION_BYTES: usize = 64 * 1024;
 
 /// What a contract offers.
@@ -183,7 +184,11 @@ impl Interface {
         }
         let malformed = |error: serde_json::Error| BadInterface::Malformed(error.to_string());
         let interface: Self = match serde_json::from_slice(section).map_err(malformed)? {
-            Versioned { version: VERSION } => serde_json::from_slice(section).map_err(malformed)?,
+            Versioned { version: 1 } => serde_json::from_slice(section).map_err(malformed)?,
+            Versioned { version: VERSION } => {
+                let shared = serde_json::from_slice(section).map_err(malformed)?;
+                serde_json::from_str(&shared_types::written_out(shared)?).map_err(malformed)?
+            }
             Versioned { version } => return Err(BadInterface::Version(version)),
         };
         check_distinct(interface.methods.iter().map(|method| &method.name))?;

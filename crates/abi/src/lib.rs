@@ -8,6 +8,7 @@ mod encode;
 mod error;
 mod interface;
 mod migration;
+mod shared_types;
 mod unique;
 
 pub use decode::MAX_JSON_BYTES;

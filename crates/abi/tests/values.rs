@@ -111,7 +111,7 @@ fn deep_nesting_and_later_versions_are_refused() {
     let deep = format!("{}\"u8\"{}", "{\"list\":".repeat(5_000), "}".repeat(5_000));
     let deep = INTERFACE.replace("\"i16\"", &deep);
     assert!(matches!(Interface::parse(deep.as_bytes()), Err(BadInterface::Malformed(_))));
-    assert_eq!(Interface::parse(br#"{"version": 2}"#), Err(BadInterface::Version(2)));
+    assert_eq!(Interface::parse(br#"{"version": 3}"#), Err(BadInterface::Version(3)));
 }
 
 #[test]
@@ -120,4 +120,35 @@ fn the_interface_is_found_in_its_section() {
     let found = Interface::of_module(&wat::parse_str(with).unwrap()).unwrap();
     assert_eq!(found, Some(Interface::parse(INTERFACE.as_bytes()).unwrap()));
     assert_eq!(Interface::of_module(&wat::parse_str("(module)").unwrap()), Ok(None));
+}
+
+fn with_events(
+    version: u32,
+    types: impl IntoIterator<Item = String>,
+) -> Result<Interface, BadInterface> {
+    let event = |(at, ty)| format!(r#"{{"name":"E{at}","type":{ty}}}"#);
+    let events = Vec::from_iter(types.into_iter().enumerate().map(event)).join(",");
+    Interface::parse(
+        format!(r#"{{"version":{version},"methods":[],"events":[{events}]}}"#).as_bytes(),
+    )
+}
+
+#[test]
+fn a_shared_type_is_the_earlier_one_and_cannot_outgrow_a_node() {
+    let pair = |ty: &str| {
+        format!(r#"{{"struct":[{{"name":"a","type":{ty}}},{{"name":"b","type":{ty}}}]}}"#)
+    };
+    let same = |number: usize| format!(r#"{{"same_as":{number}}}"#);
+    let (small, large) = (pair(r#""u8""#), pair(&pair(r#""u8""#)));
+    let plain = with_events(1, [small.clone(), large.clone(), large]).unwrap();
+    assert_eq!(with_events(2, [small.clone(), pair(&same(0)), same(1)]), Ok(plain));
+
+    let doubling = [small.clone()].into_iter().chain((0..60).map(|it| pair(&same(it))));
+    let nested = |it| format!(r#"{{"enum":[{{"name":"a","type":{}}}]}}"#, same(it));
+    let deepening = [small].into_iter().chain((0..60).map(nested));
+    for refused in
+        [with_events(2, [pair(&same(0))]), with_events(2, doubling), with_events(2, deepening)]
+    {
+        assert!(matches!(refused, Err(BadInterface::Malformed(_))), "{refused:?}");
+    }
 }

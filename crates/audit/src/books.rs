@@ -15,7 +15,7 @@ use marrowgate_treasury::books::{
     Booked, Books, CLOSING, Cell, HEADINGS, Line, OPENING, Period, names_of_taken_back,
 };
 use marrowgate_treasury::totals::{self, MemberTotals};
-use marrowgate_treasury::{Page, Payment, Row, Traced, printed_rows};
+use marrowgate_treasury::{Page, Payment, Pots, Row, Traced, printed_rows};
 use marrowgate_types::{Action, Address, Amount, Height, Timestamp, Transaction, TxId};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -35,6 +35,11 @@ pub struct Accounts {
     /// The opening and closing balances by the books, and by the replay so far.
     stated: [Amount; 2],
     replayed: [Amount; 2],
+    /// The same for the pots. Books that an earlier release printed state none.
+    stated_pots: Option<[[Amount; 2]; 2]>,
+    replayed_pots: [[Amount; 2]; 2],
+    /// As of the last block that was followed.
+    pots: Pots,
     /// The rows that no block has been checked against yet, each with its line and amount.
     rows: BTreeMap<Height, Vec<(usize, i128, Vec<String>)>>,
     /// The first line whose balance does not follow from the line before.
@@ -68,6 +73,9 @@ pub struct Span {
     pub to: Timestamp,
 }
 
+/// How many of the [`HEADINGS`] the books had before there were pots.
+const COLUMNS_WITHOUT_POTS: usize = 13;
+
 fn cell<'a>(row: &'a [String], heading: &str) -> &'a str {
     let at = HEADINGS.iter().position(|it| *it == heading).expect("it is a heading");
     row.get(at).map_or("", String::as_str)
@@ -92,7 +100,7 @@ fn line(
     let (height, time, memo) = (state.height(), state.time(), memo.map(Into::into));
     let (transaction, counterparty) = origin.unzip();
     let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
-    Line { entry, booked: None, balance: Amount::ZERO }
+    Line::of_entry(entry, Amount::ZERO)
 }
 
 /// The balance, and the name of a take-back, are checked apart.
@@ -100,7 +108,7 @@ fn is_row_of(line: &Line, row: &[String], decimals: u8) -> bool {
     let is_apart = |heading| {
         heading == "balance" || (heading, line.entry.reason) == ("name", Reason::TakenBack)
     };
-    let mut cells = HEADINGS.into_iter().zip(line.cells());
+    let mut cells = HEADINGS.into_iter().zip(line.cells()).take(row.len());
     cells.all(|(heading, right)| is_apart(heading) || cell(row, heading) == right.to_text(decimals))
 }
 
@@ -131,7 +139,9 @@ impl Accounts {
     pub fn parse(books: &str, totals: Option<String>, decimals: u8) -> Option<Self> {
         let all = Vec::from_iter(printed_rows(books));
         let [header, opening, lines @ .., closing] = &all[..] else { return None };
-        (*header == HEADINGS
+        let has_pots = *header == HEADINGS;
+        ((has_pots || *header == HEADINGS[..COLUMNS_WITHOUT_POTS])
+            && all.iter().all(|row| row.len() >= header.len())
             && cell(opening, "kind") == OPENING
             && cell(closing, "kind") == CLOSING)
             .then_some(())?;
@@ -164,9 +174,14 @@ impl Accounts {
         }
         let (fund, height) = (cell(opening, "counterparty").parse().ok()?, height(closing)?);
         let period = Period { from: time(opening)?, to: time(closing)? };
+        let pots_of = |row| Some([coins(cell(row, "tax"))?, coins(cell(row, "equity"))?]);
+        let stated_pots =
+            if has_pots { Some([pots_of(opening)?, pots_of(closing)?]) } else { None };
         let has_plain_edges = [opening, closing].into_iter().enumerate().all(|(at, row)| {
-            let empty = Books { fund, period, height, opening: stated[at], lines: Vec::new() };
-            empty.rows().nth(at).is_some_and(|right| *row == right.map(|it| it.to_text(decimals)))
+            let (opening, pots) = (stated[at], stated_pots.unwrap_or_default());
+            let right =
+                Books { fund, period, height, opening, pots, lines: Vec::new() }.rows().nth(at);
+            right.is_some_and(|it| *row == it.map(|it| it.to_text(decimals))[..header.len()])
         });
         Some(Self {
             fund,
@@ -177,6 +192,9 @@ impl Accounts {
             decimals,
             stated,
             replayed: [Amount::ZERO; 2],
+            stated_pots,
+            replayed_pots: Default::default(),
+            pots: Pots::default(),
             rows,
             miscounted,
             misplaced: misplaced.map(|it| it.0),
@@ -226,6 +244,11 @@ impl Accounts {
         found: &mut Findings,
     ) -> Result<()> {
         let (range, balance) = (self.period.range(), after.balance(self.fund)?);
+        let mut calls = outcome.receipts.iter().filter(|it| it.ended()).filter_map(Receipt::call);
+        if calls.any(|call| call.contract == self.fund) {
+            self.pots = view(after, self.fund, "pots", &()).unwrap_or_default();
+        }
+        let pots = [self.pots.tax, self.pots.equity];
         if after.height() == self.height {
             self.payments = self.totals.as_ref().and_then(|_| self.payments_in(after));
             let last_second = Period { from: self.period.to, ..self.period }.range();
@@ -235,13 +258,13 @@ impl Accounts {
         if after.time() < *range.start()
             && self.cut_at.is_none_or(|_| after.height() == self.height)
         {
-            self.replayed = [balance; 2];
+            (self.replayed, self.replayed_pots) = ([balance; 2], [pots; 2]);
         }
         if !range.contains(&after.time()) || (after.height() > self.height && self.cut_at.is_some())
         {
             return Ok(());
         }
-        self.replayed[1] = balance;
+        (self.replayed[1], self.replayed_pots[1]) = (balance, pots);
         let mut unexplained = balance.0.wrapping_sub(before.balance(self.fund)?.0).cast_signed();
         let mut rows = self.rows.remove(&after.height()).unwrap_or_default();
         self.misplaced = self.misplaced.or_else(|| out_of_order(&rows, outcome));
@@ -295,7 +318,7 @@ impl Accounts {
             view::<Option<_>>(after, self.fund, "particulars", &payment.order.id).flatten();
         let title = view::<Option<_>>(after, self.fund, "title", &payment.order).flatten();
         let booked = Booked { payment, particulars, title };
-        Some(Line::of_payment(booked, after.height(), after.time(), Some(receipt.id)))
+        Some(Line::of_payment(booked, &self.pots, after.height(), after.time(), Some(receipt.id)))
     }
 
     /// The lines that a transaction must have. It may be a `deposit`.
@@ -413,6 +436,11 @@ impl Accounts {
                 format_args!("the {which} balance is {right}"),
             );
         }
+        found.require(
+            self.stated_pots.is_none_or(|it| it == self.replayed_pots),
+            Check::Books,
+            "the opening or the closing line misstates a pot",
+        );
         for (line, ..) in self.rows.values().flatten() {
             found.add(Check::Books, format_args!("line {line} is in no block of the period"));
         }

@@ -90,7 +90,10 @@ impl Dividends {
         for (fund, payment) in payments {
             moves.take(*fund, payment.paid);
             match payment.order.kind {
-                PaymentKind::Withdrawal { to } => moves.give(to, payment.paid),
+                PaymentKind::Withdrawal { to } | PaymentKind::Draw { to, .. } => {
+                    moves.give(to, payment.paid)
+                }
+                PaymentKind::Earmark { .. } | PaymentKind::Release { .. } => {}
                 PaymentKind::Grant | PaymentKind::Returns { .. } => {
                     untraced = untraced.saturating_add(payment.paid.0)
                 }

@@ -196,7 +196,16 @@ impl<'a> Session<'a> {
         self.send_with_advice(transaction, until, None).await
     }
 
-    /// The same, with a line that its user needs if the command is interrupted.
+    /// The same without a word, for one that only prepares another. Scripts take the first id that is printed.
+    pub(crate) async fn send_quietly(
+        &self,
+        transaction: Transaction,
+        until: Until,
+    ) -> anyhow::Result<()> {
+        Ok(self.follow(transaction.id(), Some(&transaction), until).await.map(drop)?)
+    }
+
+    /// As [`Self::send_until`], with a line that its user needs if the command is interrupted.
     async fn send_with_advice(
         &self,
         transaction: Transaction,

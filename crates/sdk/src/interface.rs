@@ -32,7 +32,52 @@ pub enum Shape {
     Enum(Fields),
 }
 
+/// A longer interface refers back to the structs and enums that it repeats. Any node reads a shorter one.
+const MOST_PLAIN_BYTES: usize = 16 * 1024;
+/// How many of them can be referred to.
+const MOST_SHARED: usize = 128;
+
+const fn same_text(one: &str, other: &str) -> bool {
+    let (mut one, mut other) = (one.as_bytes(), other.as_bytes());
+    while let ([a, more @ ..], [b, others @ ..]) = (one, other) {
+        if *a != *b {
+            return false;
+        }
+        (one, other) = (more, others);
+    }
+    one.is_empty() && other.is_empty()
+}
+
 impl Shape {
+    const fn is(&self, other: &Self) -> bool {
+        match (*self, *other) {
+            (Shape::Plain(one), Shape::Plain(other)) => same_text(one, other),
+            (Shape::FixedBytes(one), Shape::FixedBytes(other)) => one == other,
+            (Shape::List(one), Shape::List(other))
+            | (Shape::Keyed(one), Shape::Keyed(other))
+            | (Shape::Option(one), Shape::Option(other)) => one.is(other),
+            (Shape::Tuple(mut one), Shape::Tuple(mut other)) => {
+                while let ([a, more @ ..], [b, others @ ..]) = (one, other)
+                    && a.is(b)
+                {
+                    (one, other) = (more, others);
+                }
+                one.is_empty() && other.is_empty()
+            }
+            (Shape::Struct(mut one), Shape::Struct(mut other))
+            | (Shape::Enum(mut one), Shape::Enum(mut other)) => {
+                while let ([a, more @ ..], [b, others @ ..]) = (one, other)
+                    && same_text(a.0, b.0)
+                    && a.1.is(&b.1)
+                {
+                    (one, other) = (more, others);
+                }
+                one.is_empty() && other.is_empty()
+            }
+            _ => false,
+        }
+    }
+
     /// Whether it has a map or a set, at any depth.
     pub(crate) const fn has_keys(&self) -> bool {
         match *self {
@@ -128,11 +173,15 @@ pub struct Interface {
 
 impl Interface {
     pub const fn json_len(&self) -> usize {
-        Json::<0>::of(self).len
+        Json::<0>::of(self, self.shares_types()).len
     }
 
     pub const fn json<const N: usize>(&self) -> [u8; N] {
-        Json::of(self).bytes
+        Json::of(self, self.shares_types()).bytes
+    }
+
+    const fn shares_types(&self) -> bool {
+        Json::<0>::of(self, false).len > MOST_PLAIN_BYTES
     }
 }
 
@@ -140,6 +189,9 @@ impl Interface {
 struct Json<const N: usize> {
     bytes: [u8; N],
     len: usize,
+    shares_types: bool,
+    /// The structs and enums that have been written out, in the order in which they ended.
+    written: [Option<Shape>; MOST_SHARED],
 }
 
 /// Writes a JSON array. A `const fn` can use neither `for` nor closures.
@@ -158,9 +210,9 @@ macro_rules! array {
 }
 
 impl<const N: usize> Json<N> {
-    const fn of(interface: &Interface) -> Self {
-        let mut json = Self { bytes: [0; N], len: 0 };
-        json.text(r#"{"version":1,"methods":"#);
+    const fn of(interface: &Interface, shares_types: bool) -> Self {
+        let mut json = Self { bytes: [0; N], len: 0, shares_types, written: [None; MOST_SHARED] };
+        json.text(r#"{"version":"#).number(1 + shares_types as usize).text(r#","methods":"#);
         array!(json, method in interface.methods => json.method(method));
         json.text(r#","events":"#).fields(interface.events).text("}");
         json
@@ -179,7 +231,34 @@ impl<const N: usize> Json<N> {
         })
     }
 
+    /// Where `shape` is among those that are written, or else the first free place.
+    const fn place_of(&self, shape: &Shape) -> usize {
+        let mut at = 0;
+        while at < MOST_SHARED
+            && let Some(earlier) = &self.written[at]
+            && !earlier.is(shape)
+        {
+            at += 1;
+        }
+        at
+    }
+
     const fn shape(&mut self, shape: &Shape) -> &mut Self {
+        if !self.shares_types || !matches!(shape, Shape::Struct(_) | Shape::Enum(_)) {
+            return self.written_out(shape);
+        }
+        let at = self.place_of(shape);
+        if at < MOST_SHARED && self.written[at].is_some() {
+            return self.text(r#"{"same_as":"#).number(at).text("}");
+        }
+        let at = self.written_out(shape).place_of(shape);
+        if at < MOST_SHARED {
+            self.written[at] = Some(*shape);
+        }
+        self
+    }
+
+    const fn written_out(&mut self, shape: &Shape) -> &mut Self {
         match shape {
             Shape::Plain(name) => return self.text("\"").text(name).text("\""),
             Shape::Keyed(list) => return self.shape(list),

@@ -16,6 +16,7 @@ mod list;
 mod name;
 mod payment;
 mod payment_name;
+mod pot;
 mod register;
 mod skeleton;
 mod staff;
@@ -48,6 +49,7 @@ pub use payment::{
     FundAction, Order, Particulars, Payment, PaymentKind, Prospect, Row, StatementLine, share_of,
 };
 pub use payment_name::{BadNewName, MAX_TITLE_BYTES, check_new_name, check_title};
+pub use pot::{Pot, Pots};
 pub use register::{
     Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,
 };

@@ -54,7 +54,7 @@ pub fn check_text(text: &str, most_bytes: usize) -> Result<(), BadName> {
     if is_nfc_quick(text.chars()) == IsNormalized::No { Err(BadName::Irregular) } else { Ok(()) }
 }
 
-fn check_visible(text: &str, most_bytes: usize) -> Result<(), BadName> {
+pub(crate) fn check_visible(text: &str, most_bytes: usize) -> Result<(), BadName> {
     if !(1..=most_bytes).contains(&text.len()) {
         return Err(BadName::Length(most_bytes));
     }

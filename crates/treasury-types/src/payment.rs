@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::{Digest, List, Member, RecordDate, Terms};
+use crate::{Digest, List, Member, Pot, RecordDate, Terms};
 
 /// Who is paid, and what an order's amount means.
 #[data]
@@ -28,6 +28,23 @@ pub enum PaymentKind {
         /// How many they are.
         count: u32,
     },
+    /// One address gets the amount out of a pot.
+    Draw {
+        /// The pot.
+        from: Pot,
+        /// The recipient.
+        to: Address,
+    },
+    /// The amount goes into a pot, and stays in the fund.
+    Earmark {
+        /// The pot.
+        into: Pot,
+    },
+    /// The amount leaves a pot, and any payment may then spend it.
+    Release {
+        /// The pot.
+        from: Pot,
+    },
 }
 
 impl PaymentKind {
@@ -41,13 +58,29 @@ impl PaymentKind {
         match self {
             Self::Dividend => Some(Terms::PLAIN),
             Self::DividendWith(terms) => Some(terms),
-            Self::Grant | Self::Withdrawal { .. } | Self::List(_) | Self::Returns { .. } => None,
+            _ => None,
         }
     }
 
     /// Whether it pays the members of a record date.
     pub fn pays_members(self) -> bool {
-        !matches!(self, Self::Withdrawal { .. } | Self::Returns { .. })
+        matches!(self, Self::Dividend | Self::DividendWith(_) | Self::Grant | Self::List(_))
+    }
+
+    /// The one address that it pays, if it is a withdrawal.
+    pub fn recipient(self) -> Option<Address> {
+        match self {
+            Self::Withdrawal { to } | Self::Draw { to, .. } => Some(to),
+            _ => None,
+        }
+    }
+
+    /// The pot that its amount leaves, if any.
+    pub fn source(self) -> Option<Pot> {
+        match self {
+            Self::Draw { from, .. } | Self::Release { from } => Some(from),
+            _ => None,
+        }
     }
 
     /// Whether the fund can give its rows afterwards, as it can for a dividend and a list.
@@ -68,13 +101,21 @@ pub struct Order {
 }
 
 impl Order {
-    /// What the fund must hold for it to begin, if its record date has that many `members`.
+    /// Its amount, less what a list holds back.
+    pub fn net(&self) -> Amount {
+        match self.kind {
+            PaymentKind::List(list) => Amount(
+                self.amount.0.saturating_sub(list.withheld.0).saturating_sub(list.retained.0),
+            ),
+            _ => self.amount,
+        }
+    }
+
+    /// What the fund must hold outside its pots for it to begin, if its record date has that many `members`.
     pub fn cost(&self, members: u64) -> Amount {
         Amount(match self.kind {
             PaymentKind::Grant => self.amount.0.saturating_mul(members.into()),
-            PaymentKind::List(list) => {
-                self.amount.0.saturating_sub(list.withheld.0).saturating_sub(list.retained.0)
-            }
+            PaymentKind::Draw { .. } | PaymentKind::Release { .. } => 0,
             _ => self.amount.0,
         })
     }
@@ -125,9 +166,9 @@ pub struct Payment {
 pub struct Particulars {
     /// The time whose members and shares it went by.
     pub record_ms: u64,
-    /// What it withheld in all. That stayed in the fund.
+    /// What it withheld in all. That stayed in the fund, in [`Pot::Tax`] if it had pots.
     pub withheld: Amount,
-    /// What it retained in all. That stayed too.
+    /// What it retained in all. That stayed too, in [`Pot::Equity`].
     pub retained: Amount,
     /// Who approved it.
     pub approvers: Vec<Address>,

@@ -5,7 +5,8 @@
 
 use core::fmt;
 
-use crate::{BadName, MAX_ID_BYTES, check_text};
+use crate::name::check_visible;
+use crate::{BadName, MAX_ID_BYTES};
 
 /// The longest title of a payment.
 pub const MAX_TITLE_BYTES: usize = 200;
@@ -34,12 +35,20 @@ pub fn check_new_name(name: &str) -> Result<(), BadNewName> {
 
 /// Whether `title` can be a payment's.
 pub fn check_title(title: &str) -> Result<(), BadName> {
-    check_text(title, MAX_TITLE_BYTES)
+    check_visible(title, MAX_TITLE_BYTES)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_skeleton_of_a_new_name_is_its_lower_case() {
+        let name = marrowgate_sdk::prelude::String::from_iter(('a'..='z').chain('A'..='Z'));
+        for name in [&name, "0123456789", "a.B_c-D"] {
+            assert_eq!(crate::skeleton(name), name.to_ascii_lowercase());
+        }
+    }
 
     #[test]
     fn a_new_name_has_nothing_that_could_be_typed_in_two_ways() {

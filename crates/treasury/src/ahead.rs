@@ -20,7 +20,7 @@ const READS_AT_ONCE: usize = 16;
 
 /// The payments that a new call to the fund would wait for.
 pub struct Ahead {
-    /// What they leave in the fund, not counting a dividend's remainder or the cash-outs that wait.
+    /// What they leave in the fund, not counting a dividend's remainder, the pots or the cash-outs that wait.
     pub balance: Amount,
     /// Set if that is unknown, because the size of a grant that runs is. The balance is then 0.
     pub is_balance_unknown: bool,
@@ -36,6 +36,7 @@ pub struct Ahead {
     revocations: BTreeMap<(ProposalId, Address), TxId>,
     /// The coins of the cash-outs that wait, or are in a run that is not settled.
     set_aside: Amount,
+    has_pots: bool,
     fund: Address,
     basis: Basis,
     officers: Officers,
@@ -87,8 +88,11 @@ impl Ahead {
             (it.id, (it.action.order, BTreeSet::from_iter(it.approvers)))
         };
         let (held, set_aside) = (client.account(fund).await?.balance, reader.set_aside().await?);
+        let pots = reader.pots().await?;
         let mut ahead = Self {
-            balance: held.saturating_sub(set_aside),
+            balance: held
+                .saturating_sub(set_aside + pots.as_ref().map_or(Amount::ZERO, |it| it.total)),
+            has_pots: pots.is_some(),
             set_aside,
             is_balance_unknown: false,
             running: None,
@@ -173,7 +177,8 @@ impl Ahead {
             }
         }
         if let Some(left) = self.balance.checked_sub(cost) {
-            self.balance = left;
+            let is_released = matches!(order.kind, PaymentKind::Release { .. });
+            self.balance = if is_released { left + order.amount } else { left };
             self.taken.insert(skeleton(&order.id), self.payments.len());
             self.payments.push((order, id));
         }
@@ -188,7 +193,7 @@ impl Ahead {
         given: Option<Basis>,
     ) -> Result<Amount, Error> {
         if !order.kind.pays_members() {
-            return Ok(order.amount.min(self.balance));
+            return Ok(order.cost(0).min(self.balance));
         }
         let at_start = match given {
             Some(basis) => reader.totals_at(basis.revision, started).await?,
@@ -199,7 +204,7 @@ impl Ahead {
         let fixed = is_fixed.then_some((record.members, record.total_shares));
         let totals = fixed.or(at_start.map(|(_, members, shares)| (members, shares)));
         self.is_balance_unknown = order.kind == PaymentKind::Grant && totals.is_none();
-        let cost = order.cost(totals.map_or(u64::MAX, |(members, _)| members));
+        let cost = self.cost_among(&order, totals.map_or(u64::MAX, |(members, _)| members));
         let has_present_shares = has_present_register && record.revision == self.basis.revision;
         self.running =
             Some(RunningPayout { order, call, has_present_register, has_present_shares, totals });
@@ -212,7 +217,15 @@ impl Ahead {
         if let PaymentKind::Returns { .. } = order.kind {
             return order.amount.saturating_sub(self.set_aside);
         }
-        order.cost(self.granted.get(&self.proposal_of(order)).copied().unwrap_or(self.members))
+        let granted = self.granted.get(&self.proposal_of(order));
+        self.cost_among(order, granted.copied().unwrap_or(self.members))
+    }
+
+    fn cost_among(&self, order: &Order, members: u64) -> Amount {
+        match order.kind {
+            PaymentKind::List(_) if !self.has_pots => order.net(),
+            _ => order.cost(members),
+        }
     }
 
     /// The payment that takes the id of `order`, or one that looks like it.

@@ -13,10 +13,10 @@ use marrowgate_client::api::{AccountEntry, Change, LandedEvent, Level, Reason};
 use marrowgate_types::{Address, Amount, Height, Timestamp, TxId};
 
 use crate::batch::NAMES_PER_VIEW;
-use crate::{CASH_OUT_MEMO, Error, Excerpt, Particulars, Payment, PaymentKind, Reader};
+use crate::{CASH_OUT_MEMO, Error, Excerpt, Particulars, Payment, PaymentKind, Pot, Pots, Reader};
 
 /// The columns, as [`Line::cells`] fills them.
-pub const HEADINGS: [&str; 13] = [
+pub const HEADINGS: [&str; 15] = [
     "time",
     "kind",
     "name",
@@ -30,6 +30,8 @@ pub const HEADINGS: [&str; 13] = [
     "began",
     "transaction",
     "height",
+    "tax",
+    "equity",
 ];
 /// The kind of the first line, whose counterparty is the treasury itself.
 pub const OPENING: &str = "opening";
@@ -45,6 +47,21 @@ pub struct Booked {
     pub payment: Payment,
     pub particulars: Option<Particulars>,
     pub title: Option<String>,
+}
+
+impl Booked {
+    /// How it has changed each of [`Pot::FIXED`], in a fund that has these `pots`.
+    pub fn pot_changes(&self, pots: &Pots) -> [Change; 2] {
+        let Payment { order, height, .. } = &self.payment;
+        let is_potted = pots.since_height.is_some_and(|since| since <= *height);
+        let particulars = self.particulars.as_ref().filter(|_| is_potted);
+        Pot::FIXED.map(|pot| match (order.kind, pot) {
+            (kind, _) if kind.source() == Some(pot) => Change::Out(order.amount),
+            (PaymentKind::Earmark { into }, _) if into == pot => Change::In(order.amount),
+            (_, Pot::Tax) => Change::In(particulars.map_or(Amount::ZERO, |it| it.withheld)),
+            (_, Pot::Equity) => Change::In(particulars.map_or(Amount::ZERO, |it| it.retained)),
+        })
+    }
 }
 
 /// A value in a row of the books or the totals.
@@ -84,12 +101,20 @@ pub struct Line {
     pub booked: Option<Booked>,
     /// What the treasury held after it.
     pub balance: Amount,
+    /// How it changed each of [`Pot::FIXED`].
+    pub pots: [Change; 2],
 }
 
 impl Line {
+    /// The line of a change that is no payment of the fund.
+    pub fn of_entry(entry: AccountEntry, balance: Amount) -> Self {
+        Self { entry, booked: None, balance, pots: [Change::In(Amount::ZERO); 2] }
+    }
+
     /// The line of a payment that landed in this block and transaction, without its balance.
     pub fn of_payment(
         booked: Booked,
+        pots: &Pots,
         height: Height,
         time: Timestamp,
         transaction: Option<TxId>,
@@ -101,7 +126,7 @@ impl Line {
         };
         let (reason, counterparty, memo) = (Reason::Payment, None, None);
         let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
-        Self { entry, booked: Some(booked), balance: Amount::ZERO }
+        Self { entry, pots: booked.pot_changes(pots), booked: Some(booked), balance: Amount::ZERO }
     }
 
     /// Whether a member handed in coins, or got them back by a cancel. The fund wrote either's reference.
@@ -114,11 +139,12 @@ impl Line {
     }
 
     /// A cell for each of [`HEADINGS`].
-    pub fn cells(&self) -> [Cell; 13] {
+    pub fn cells(&self) -> [Cell; 15] {
         let Self {
             entry: AccountEntry { height, time, transaction, reason, amount, counterparty, memo },
             booked,
             balance,
+            pots,
         } = self;
         let (payment, particulars) = (
             booked.as_ref().map(|it| &it.payment),
@@ -132,7 +158,10 @@ impl Line {
             None if self.is_of_cash_out() => ("cancelled", *counterparty),
             Some(PaymentKind::Returns { .. }) => ("returns", None),
             None => (RECEIVED, *counterparty),
-            Some(PaymentKind::Withdrawal { to }) => ("withdrawal", Some(to)),
+            Some(PaymentKind::Withdrawal { to } | PaymentKind::Draw { to, .. }) => {
+                ("withdrawal", Some(to))
+            }
+            Some(PaymentKind::Earmark { .. } | PaymentKind::Release { .. }) => ("pot", None),
             Some(PaymentKind::Dividend | PaymentKind::DividendWith(_)) => ("dividend", None),
             Some(PaymentKind::Grant) => ("grant", None),
             Some(PaymentKind::List(_)) => ("list", None),
@@ -156,8 +185,18 @@ impl Line {
             Cell::of(payment.map(|it| in_words(Timestamp(it.time_ms)))),
             Cell::of(*transaction),
             Cell::of(Some(height)),
+            Cell::Money(pots[0]),
+            Cell::Money(pots[1]),
         ]
     }
+}
+
+fn changed(held: Amount, change: Change) -> Result<Amount, Error> {
+    let next = match change {
+        Change::In(amount) => held.checked_add(amount),
+        Change::Out(amount) => held.checked_sub(amount),
+    };
+    next.ok_or(Error::BooksDoNotAddUp)
 }
 
 fn in_words(time: Timestamp) -> String {
@@ -192,6 +231,8 @@ pub struct Books {
     pub height: Height,
     /// What the treasury held at the start of the period.
     pub opening: Amount,
+    /// What each of [`Pot::FIXED`] held at the start of the period, and at its end.
+    pub pots: [[Amount; 2]; 2],
     /// The changes, in order.
     pub lines: Vec<Line>,
 }
@@ -204,20 +245,17 @@ impl Books {
         let held = client.account(fund).await?;
         let (entries, height) = client.entries_between(fund, Period::default().range()).await?;
         let (mut balance, mut balance_then) = (Amount::ZERO, Amount::ZERO);
-        let mut books = Self { fund, period, height, opening: Amount::ZERO, lines: Vec::new() };
+        let (opening, pots, lines) = Default::default();
+        let mut books = Self { fund, period, height, opening, pots, lines };
         for entry in entries {
-            let next = match entry.amount {
-                Change::In(amount) => balance.checked_add(amount),
-                Change::Out(amount) => balance.checked_sub(amount),
-            };
-            balance = next.ok_or(Error::BooksDoNotAddUp)?;
+            balance = changed(balance, entry.amount)?;
             if entry.height <= held.height {
                 balance_then = balance;
             }
             if entry.time < *range.start() {
                 books.opening = balance;
             } else if range.contains(&entry.time) {
-                books.lines.push(Line { entry, booked: None, balance });
+                books.lines.push(Line::of_entry(entry, balance));
             }
         }
         if height < held.height || balance_then != held.balance {
@@ -250,16 +288,20 @@ impl Books {
         let outgoing =
             HashMap::<_, _>::from_iter(outgoing.map(|(at, it)| (it.entry.transaction, at)));
         let mut cashless = Vec::new();
-        for (LandedEvent { height, transaction, .. }, booked) in landed_payments(reader).await? {
+        let landed = landed_payments(reader).await?;
+        let pots = reader.pots().await?.unwrap_or_default();
+        for (LandedEvent { height, transaction, .. }, booked) in landed {
+            self.count_pots(reader, height, booked.pot_changes(&pots)).await?;
             let (amount, transaction) = (Change::Out(booked.payment.paid), Some(transaction));
             if let Some(&at) =
                 outgoing.get(&transaction).filter(|&&at| self.lines[at].entry.amount == amount)
             {
+                self.lines[at].pots = booked.pot_changes(&pots);
                 self.lines[at].booked = Some(booked);
             } else if amount.size() == Amount::ZERO && height <= self.height {
                 let time = reader.client().block(height).await?.time;
                 if self.period.range().contains(&time) {
-                    cashless.push(Line::of_payment(booked, height, time, transaction));
+                    cashless.push(Line::of_payment(booked, &pots, height, time, transaction));
                 }
             }
         }
@@ -272,26 +314,53 @@ impl Books {
         self.lines.iter().all(is_explained).then_some(()).ok_or(Error::BooksDoNotAddUp)
     }
 
+    /// Counts the `changes` of a payment that landed in the block `height`.
+    async fn count_pots(
+        &mut self,
+        reader: &Reader,
+        height: Height,
+        changes: [Change; 2],
+    ) -> Result<(), Error> {
+        if height > self.height || changes.iter().all(|it| it.size() == Amount::ZERO) {
+            return Ok(());
+        }
+        let (time, range) = (reader.client().block(height).await?.time, self.period.range());
+        let counts = [time < *range.start(), time <= *range.end()];
+        for (pots, _) in self.pots.iter_mut().zip(counts).filter(|it| it.1) {
+            for (held, change) in pots.iter_mut().zip(changes) {
+                *held = changed(*held, change)?;
+            }
+        }
+        Ok(())
+    }
+
     /// What the treasury held at the end of the period.
     pub fn closing(&self) -> Amount {
         self.lines.last().map_or(self.opening, |line| line.balance)
     }
 
     /// Every row: the opening balance, each line, and the closing balance.
-    pub fn rows(&self) -> impl Iterator<Item = [Cell; 13]> {
-        let edge = |kind: &str, time: Option<Timestamp>, balance, height: Option<Height>| {
+    pub fn rows(&self) -> impl Iterator<Item = [Cell; 15]> {
+        let edge = |kind: &str,
+                    time: Option<Timestamp>,
+                    balance,
+                    [tax, equity]: [Amount; 2],
+                    height: Option<Height>| {
             HEADINGS.map(|heading| match heading {
                 "time" => Cell::of(time.map(in_words)),
                 "kind" => Cell::of(Some(kind)),
                 "name" => Cell::of(Some(format!("{kind} balance"))),
                 "amount" | "withheld" | "retained" => Cell::sum(Amount::ZERO),
                 "balance" => Cell::sum(balance),
+                "tax" => Cell::sum(tax),
+                "equity" => Cell::sum(equity),
                 "counterparty" => Cell::of(Some(self.fund)),
                 _ => Cell::of(height.filter(|_| heading == "height")),
             })
         };
-        let opening = edge(OPENING, self.period.from, self.opening, None);
-        let closing = edge(CLOSING, self.period.to, self.closing(), Some(self.height));
+        let opening = edge(OPENING, self.period.from, self.opening, self.pots[0], None);
+        let closing =
+            edge(CLOSING, self.period.to, self.closing(), self.pots[1], Some(self.height));
         [opening].into_iter().chain(self.lines.iter().map(Line::cells)).chain([closing])
     }
 }

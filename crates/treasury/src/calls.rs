@@ -162,6 +162,11 @@ impl Treasury {
         Call { method, input, ..self.pay(order, members) }
     }
 
+    /// Proposes an order, and so fixes its record date, without approving it. It needs a basis too.
+    pub fn propose_only(&self, order: &Order, title: Option<&str>) -> Call {
+        call(self.fund, "propose_only", &(order, title), units::PROPOSAL)
+    }
+
     /// Approves a dividend, in which the members share `amount`.
     pub fn dividend(&self, id: &str, amount: Amount, members: u64) -> Call {
         self.pay(&Order { id: id.into(), kind: PaymentKind::Dividend, amount }, members)

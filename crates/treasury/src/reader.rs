@@ -81,6 +81,14 @@ impl Reader {
         self.treasury
     }
 
+    /// What the pots hold, unless the fund is of a release that had none.
+    pub async fn pots(&self) -> Result<Option<crate::Pots>> {
+        match view(&self.client, self.treasury.fund, "pots", &()).await {
+            Err(error) if error.is_failed_view() => Ok(None),
+            pots => pots.map(Some),
+        }
+    }
+
     /// The register as a whole.
     pub async fn summary(&self) -> Result<Summary> {
         view(&self.client, self.treasury.register, "summary", &()).await

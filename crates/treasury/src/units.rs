@@ -51,7 +51,10 @@ pub fn payout(members: u64) -> Units {
 /// The most that `order` takes with this many `members`, none of whom has ever had another address.
 pub fn order(order: &Order, members: u64) -> Units {
     match order.kind {
-        PaymentKind::Withdrawal { .. } => PROPOSAL,
+        PaymentKind::Withdrawal { .. }
+        | PaymentKind::Draw { .. }
+        | PaymentKind::Earmark { .. }
+        | PaymentKind::Release { .. } => PROPOSAL,
         PaymentKind::Returns { count, .. } => PROPOSAL + Units(u64::from(count) * PER_RETURN),
         PaymentKind::Dividend | PaymentKind::Grant => payout(members),
         PaymentKind::DividendWith(terms) => {
@@ -70,9 +73,9 @@ pub fn order(order: &Order, members: u64) -> Units {
 pub fn paying(paid: &Order, prospect: &Prospect) -> Units {
     let members = prospect.record.members;
     let rows = match paid.kind {
-        PaymentKind::Withdrawal { .. } | PaymentKind::Returns { .. } => 0,
         PaymentKind::List(list) => list.rows,
-        _ => members,
+        kind if kind.pays_members() => members,
+        _ => 0,
     };
     let [moves, later_moves] = [prospect.moves, prospect.later_moves].map(|it| it.min(rows));
     // Until the call begins, someone may yet be moved who makes it pass all the earlier moves.

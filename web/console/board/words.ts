@@ -60,6 +60,12 @@ function payment({ id, kind, amount }: PaymentOrder, money: Money): string {
   if ("DividendWith" in kind) return [dividend, ...terms(kind.DividendWith, money)].join(" ");
   if ("Withdrawal" in kind)
     return `Pay ${sum} to ${kind.Withdrawal.to}, as the withdrawal ${name}.`;
+  const pot = (it: string) => `the pot for ${it.toLowerCase()}`;
+  if ("Draw" in kind)
+    return `Pay ${sum} out of ${pot(kind.Draw.from)} to ${kind.Draw.to}, as the withdrawal ${name}.`;
+  if ("Earmark" in kind) return `Put ${sum} into ${pot(kind.Earmark.into)}, as ${name}.`;
+  if ("Release" in kind)
+    return `Release ${sum} from ${pot(kind.Release.from)}, so that any payment may spend it, as ${name}.`;
   if ("Returns" in kind) {
     return `Credit ${sum} again for ${counted(kind.Returns.count, "cash-out")} that the bank did not pay, as ${name}.`;
   }

@@ -136,6 +136,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
         treasury.officers(),
         treasury.dividends(),
         listBallots(treasury),
+        treasury.pots(),
       ]),
     [address],
     SLOW,
@@ -148,7 +149,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
         </a>
       </Heading>
       <Loaded from={books}>
-        {([{ balance }, summary, officers, dividends, ballots]) => (
+        {([{ balance }, summary, officers, dividends, ballots, pots]) => (
           <>
             {summary.import && summary.import.loaded < summary.import.chunks && (
               <Notice tone="warn">
@@ -160,6 +161,16 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
               <Figure label="Coins held" note={<a href={routes.account(address)}>verify</a>}>
                 <Coins amount={balance} bare />
               </Figure>
+              {pots && BigInt(pots.tax) > 0n && (
+                <Figure label="Of which for tax">
+                  <Coins amount={pots.tax} bare />
+                </Figure>
+              )}
+              {pots && BigInt(pots.equity) > 0n && (
+                <Figure label="Of which members' equity">
+                  <Coins amount={pots.equity} bare />
+                </Figure>
+              )}
               <Figure label="Members">{count(summary.members)}</Figure>
               <Figure label="Shares">{count(summary.total_shares)}</Figure>
               <Figure

@@ -1,22 +1,19 @@
 // A treasury's withdrawals and grants.
 
-import type { Payment, Treasury } from "../../client/index.ts";
+import { type Payment, recipientOf, type Treasury } from "../../client/index.ts";
 import { day } from "../format.ts";
 import { SLOW, useLoad } from "../node.ts";
 import { AccountLink, Card, Coins, Loaded, Text } from "./basics.tsx";
 import { PagedTable } from "./table.tsx";
 
-function Payee({ order: { kind } }: Payment) {
-  if (kind === "Grant") return <>every member</>;
-  return typeof kind === "object" && "Withdrawal" in kind ? (
-    <AccountLink address={kind.Withdrawal.to} />
-  ) : null;
+function Payee({ order }: Payment) {
+  const to = recipientOf(order);
+  return to ? <AccountLink address={to} /> : <>every member</>;
 }
 
 export function Outgoings({ treasury }: { treasury: Treasury }) {
   const load = async () => {
-    const isShown = ({ order: { kind } }: Payment) =>
-      kind === "Grant" || (typeof kind === "object" && "Withdrawal" in kind);
+    const isShown = ({ order }: Payment) => order.kind === "Grant" || recipientOf(order) !== null;
     const all = (await treasury.payments()).filter(isShown);
     return all.sort((one, other) => Number(other.height) - Number(one.height));
   };

@@ -356,6 +356,10 @@ fn a_spare_approval_whose_command_was_killed_does_not_outlive_a_cancel() {
     let [ann, bob] = ["ann", "bob"].map(|key| office.address(key));
     office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 1"));
     let dividend = format!("treasury dividend {treasury} 10 --id q1");
+    // Without a record date, each command would first propose, and wait for a block.
+    office.run("ann", &format!("treasury appoint {treasury} {} --clerk", office.address("member")));
+    office.run("ann", &format!("transfer {} 1", office.address("member")));
+    office.run("member", &dividend);
     let sent = office.without_blocks(|| {
         ["ann", "bob"].map(|key| office.pending(key, &dividend)).map(|(_killed, call)| call)
     });

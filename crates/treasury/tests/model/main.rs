@@ -202,6 +202,8 @@ fn elections_and_cash_outs_follow_the_docs_in_a_new_treasury_and_an_upgraded_one
         Rule::WithdrawnHasNoResult,
         Rule::VotesEndWithdrawal,
         Rule::SettledIsFree,
+        Rule::PotsAreKept,
+        Rule::PotHoldsEnough,
         Rule::AtMostTheSeats,
         Rule::ReturnIsCredited,
         Rule::SlateIsWhole,

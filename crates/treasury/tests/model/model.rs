@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_treasury::{
     BallotRules, CashOutStage, CashOutTerms, Fate, LastVote, Member, NOBODY, Officers, Order, Part,
-    PaymentKind, Quorum, Quota, Role, ShareTransfer, Slate, Terms,
+    PaymentKind, Pot, Quorum, Quota, Role, ShareTransfer, Slate, Terms,
 };
 use marrowgate_types::{Address, Amount, Rules};
 
@@ -61,6 +61,8 @@ pub(crate) struct Fund {
     pub(crate) dividends: Vec<(String, Rows)>,
     pub(crate) cash_outs: CashOuts,
     pub(crate) credits: BTreeMap<Address, Amount>,
+    /// What is owed as tax, and as equity.
+    pub(crate) pots: [Amount; 2],
 }
 
 impl Fund {
@@ -70,7 +72,13 @@ impl Fund {
 
     fn can_spend(&self, cost: Amount) -> Result<(), Rule> {
         require(cost <= self.balance(), Rule::HoldsEnough)?;
-        require(cost + self.cash_outs.set_aside() <= self.balance(), Rule::CoinsAreSetAside)
+        require(cost + self.cash_outs.set_aside() <= self.balance(), Rule::CoinsAreSetAside)?;
+        require(cost <= self.free(), Rule::PotsAreKept)
+    }
+
+    /// What an ordinary payment may spend.
+    pub(crate) fn free(&self) -> Amount {
+        self.balance().saturating_sub(self.cash_outs.set_aside() + self.pots[0] + self.pots[1])
     }
 }
 
@@ -611,7 +619,7 @@ impl Model {
         match act {
             Act::Pay(Order { id, kind, .. }) => {
                 is_new(id, self.fund.paid.keys().collect())?;
-                if let PaymentKind::Withdrawal { to } = kind {
+                if let PaymentKind::Withdrawal { to } | PaymentKind::Draw { to, .. } = kind {
                     return require(
                         !self.register.retired.contains_key(to),
                         Rule::RetiredIsNotPaid,
@@ -671,9 +679,12 @@ impl Model {
         match act {
             Act::Pay(order) => {
                 require(!self.is_half_loaded || !act.uses_members(), Rule::HalfLoaded)?;
+                if let PaymentKind::Draw { from, .. } | PaymentKind::Release { from } = order.kind {
+                    let pot = &mut self.fund.pots[from as usize];
+                    *pot = pot.checked_sub(order.amount).ok_or(Rule::PotHoldsEnough)?;
+                }
                 self.fund.can_spend(match order.kind {
                     PaymentKind::Grant => Amount(order.amount.0 * members.len() as u128),
-                    PaymentKind::List(list) => order.amount - list.withheld - list.retained,
                     _ => order.amount,
                 })?;
                 self.pay(order, &members);
@@ -769,11 +780,10 @@ impl Model {
 
     fn pay(&mut self, order: &Order, members: &Members) {
         let total: u128 = members.values().map(|row| u128::from(row.shares)).sum();
-        let part = |row: &Member| {
+        let part_of = |kind, row: &Member| {
             let share = || order.amount.0 * u128::from(row.shares) / total;
-            Amount(match order.kind {
+            Amount(match kind {
                 PaymentKind::Grant => order.amount.0,
-                PaymentKind::Withdrawal { .. } => 0,
                 PaymentKind::DividendWith(Terms {
                     round_to: Amount(step),
                     minimum,
@@ -784,19 +794,38 @@ impl Model {
                     let steps = gross / step * u128::from(withheld_ppm);
                     gross - (steps + 500_000) / 1_000_000 * step
                 }
-                _ => share(),
+                PaymentKind::Dividend => share(),
+                _ => 0,
             })
         };
+        let part = |row: &Member| part_of(order.kind, row);
         let listed = self.fund.lists.iter().find(|(list, _)| list == order).map(|it| it.1.clone());
         let by_shares =
             || members.iter().map(|(&who, row)| (who, (row.clone(), part(row)))).collect();
         let mut rows = listed.unwrap_or_else(by_shares);
+        let pots = &mut self.fund.pots;
+        match order.kind {
+            PaymentKind::Earmark { into } => pots[into as usize] += order.amount,
+            PaymentKind::List(list) => *pots = [pots[0] + list.withheld, pots[1] + list.retained],
+            PaymentKind::DividendWith(terms) => {
+                let gross = PaymentKind::DividendWith(Terms { withheld_ppm: 0, ..terms });
+                let withheld = members.values().map(|row| part_of(gross, row) - part(row));
+                pots[Pot::Tax as usize] += withheld.sum();
+            }
+            _ => {}
+        }
         rows.iter_mut().for_each(|(&who, (row, _))| row.address = self.register.address_of(who));
         let credits: Vec<_> = match order.kind {
-            PaymentKind::Withdrawal { to } => vec![(to, order.amount)],
+            PaymentKind::Withdrawal { to } | PaymentKind::Draw { to, .. } => {
+                vec![(to, order.amount)]
+            }
+            PaymentKind::Earmark { .. } | PaymentKind::Release { .. } => Vec::new(),
             _ => rows.values().map(|(row, amount)| (row.address, *amount)).collect(),
         };
-        if !matches!(order.kind, PaymentKind::Withdrawal { .. } | PaymentKind::Grant) {
+        if matches!(
+            order.kind,
+            PaymentKind::Dividend | PaymentKind::DividendWith(_) | PaymentKind::List(_)
+        ) {
             self.fund.dividends.push((order.id.clone(), rows));
         }
         for (to, amount) in credits {

@@ -1,7 +1,7 @@
 //! The words in which calls are put to the model, and in which it answers.
 
 use marrowgate_treasury::{
-    BallotRules, CashOutTerms, Officers, Order, Part, PaymentKind, Role, ShareTransfer, Slate,
+    BallotRules, CashOutTerms, Officers, Order, Part, Role, ShareTransfer, Slate,
 };
 use marrowgate_types::{Address, Amount, Hash};
 
@@ -66,7 +66,7 @@ impl Act {
 
     pub(crate) fn uses_members(&self) -> bool {
         match self {
-            Self::Pay(order) => !matches!(order.kind, PaymentKind::Withdrawal { .. }),
+            Self::Pay(order) => order.kind.pays_members(),
             Self::Close { .. } | Self::SetOfficers(_) | Self::Appoint { .. } => false,
             Self::Withdraw { .. } | Self::Credit { .. } | Self::Offer { .. } => false,
             _ => true,
@@ -219,4 +219,6 @@ pub(crate) enum Rule {
     KeepsItsCurrency,
     HoldsEnough,
     CoinsAreSetAside,
+    PotsAreKept,
+    PotHoldsEnough,
 }

@@ -11,7 +11,7 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_treasury::{
     BallotDetails, BallotRules, Decision, Fate, ImportPlan, LastVote, Member, Officers, Part,
-    Payment, ProposalId, Row, Standing, StatementLine, Tally, Traced, Treasury, Who,
+    Payment, Pots, ProposalId, Row, Standing, StatementLine, Tally, Traced, Treasury, Who,
 };
 use marrowgate_treasury_types::MAX_REPLACED;
 use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units, encode};
@@ -185,6 +185,10 @@ impl World {
         }
     }
 
+    pub(crate) fn has_pots(&self) -> bool {
+        self.contracts == Contracts::Current && !self.is_fourth
+    }
+
     /// The time of the next block.
     pub(crate) fn next_ms(&self) -> u64 {
         self.chain.sandbox.state().time().0 + SLOT_MS
@@ -295,8 +299,14 @@ impl World {
         let (request, now_ms) =
             (Request::Approve { act: act.clone(), seen, joins: false }, self.next_ms() - SLOT_MS);
         let at = Moment { held_ms: now_ms, now_ms, ..self.next_moment(officer) };
-        let output =
-            self.chain.sandbox.state().simulate(officer, &call).unwrap().result.unwrap_or_default();
+        let result = self.chain.sandbox.state().simulate(officer, &call).unwrap().result;
+        // The model has forgotten who had each key before the upgrade.
+        if self.is_upgraded()
+            && result.as_ref().is_err_and(|it| it.to_string().contains("in doubt whose"))
+        {
+            return Ok(());
+        }
+        let output = result.unwrap_or_default();
         let found = match borsh::BorshDeserialize::deserialize(&mut &output[..]) {
             Ok(Decision::Pending { approvals, .. }) => Verdict::Pending(approvals.into()),
             Ok(Decision::Done(())) => Verdict::Done,
@@ -544,6 +554,11 @@ impl World {
                 (id, counts.map(|it| it.shares)),
                 (id, ballot.counts()),
             )?;
+        }
+        if self.has_pots() {
+            let (Pots { total, tax, equity, .. }, right) =
+                (self.chain.view(fund, "pots", ()), self.model.fund.pots);
+            self.expect(Rule::PotsAreKept, ([tax, equity], total), (right, right[0] + right[1]))?;
         }
         let set_aside = self.chain.view(fund, "set_aside", ());
         self.expect(Rule::CoinsAreSetAside, set_aside, self.model.fund.cash_outs.set_aside())?;

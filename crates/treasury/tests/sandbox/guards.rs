@@ -59,8 +59,8 @@ fn a_bad_order_or_attached_money_is_refused() {
     let mut chain = Chain::with(&members(3, 8));
     let treasury = chain.treasury;
     for (call, words) in [
-        (treasury.dividend("", Amount(1), 3), "an id takes 1 to 64 bytes"),
-        (treasury.dividend(&"x".repeat(65), Amount(1), 3), "an id takes 1 to 64 bytes"),
+        (treasury.dividend("", Amount(1), 3), "takes 1 to 64"),
+        (treasury.dividend(&"x".repeat(65), Amount(1), 3), "takes 1 to 64"),
         (treasury.dividend("d", Amount::ZERO, 3), "the amount is zero"),
         (
             Call { value: Amount(1), ..treasury.set_officers(&Officers::sole(ANN)) },
@@ -86,11 +86,12 @@ fn an_id_that_looks_like_a_taken_one_is_refused() {
         ("2027\u{2013}Q1  A", "looks like"),
         ("2027-Q\u{200b}1 \u{410}", "looks like"),
     ] {
-        chain.refuses(ANN, treasury.dividend(id, Amount(9), 3), words);
-        chain.refuses(ANN, treasury.withdraw(id, BOB, Amount(9)), words);
+        chain.refuses(ANN, treasury.dividend(id, Amount(9), 3), "the id of a new payment");
+        chain.refuses(ANN, treasury.withdraw(id, BOB, Amount(9)), "the id of a new payment");
         chain.refuses(ANN, treasury.open_ballot(id, &yes_or_no(None)), words);
     }
     chain.refuses(ANN, treasury.amend(&[Change::Add(member("m ", BOB, 1))]), "end with a space");
+    chain.refuses(ANN, treasury.dividend("2027-q1a", Amount(9), 3), "give its id exactly");
     chain.refuses(ANN, treasury.dividend("2027-Q1 B", Amount(9), 3), "the id of a new payment");
     chain.done::<Payment>(ANN, treasury.dividend("2027-Q1B", Amount(9), 3));
 }

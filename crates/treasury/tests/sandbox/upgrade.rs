@@ -388,14 +388,14 @@ fn no_new_id_may_look_like_an_old_one_however_many_those_are() {
     let mut chain = released(&members(1, 8));
     let treasury = chain.treasury;
     let withdraw = |id: &str| treasury.withdraw(id, NEW, Amount(1));
-    let ids = (0..300).map(|number| format!("{number:Ж>30} ")).chain(["Я-Q1 ".into()]);
+    let ids = (0..300).map(|number| format!("{number:Ж>30} ")).chain(["А-Q¹ ".into()]);
     chain.run_all(ids.map(|id| (ANN, withdraw(&id))));
     chain.sandbox.upgrade();
-    for twin in ["я-Q1", "Я - q¹"] {
+    for twin in ["a-Q1", "A-q1"] {
         let id = chain.send(ANN, withdraw(twin));
         assert!(chain.fails(id, "looks like").call().unwrap().used < Units(250));
     }
-    chain.refuses(ANN, withdraw("я-Q2"), "the id ");
+    chain.refuses(ANN, withdraw("а-Q1"), "the id ");
     chain.done::<Payment>(ANN, withdraw("Q2"));
 }
 
@@ -420,8 +420,13 @@ fn so_are_those_in_other_quotation_marks_compatible_forms_or_alphabets() {
         |id| [treasury.withdraw(id, NEW, Amount(1)), treasury.open_ballot(id, &yes_or_no(None))];
     chain.run_all(twins.iter().flat_map(|(id, _)| both(id)).map(|call| (ANN, call)));
     chain.sandbox.upgrade();
-    for call in twins.iter().flat_map(|(_, twin)| both(twin)) {
-        chain.refuses(ANN, call, "looks like");
+    for (twin, [payment, ballot]) in twins.map(|(_, twin)| (twin, both(twin))) {
+        chain.refuses(
+            ANN,
+            payment,
+            if twin.is_ascii() { "looks like" } else { "the id of a new payment" },
+        );
+        chain.refuses(ANN, ballot, "looks like");
     }
 }
 

@@ -15,8 +15,11 @@ tax_office = net.payee("tax office")
 payout = net.begin("running", *coop.words("dividend", 10_000, "--withhold", 25, "--id", "dividend-2027"))
 if CONTROL:
     net.ended(payout)
-tax = coop.run("withdraw", tax_office, 2500, "--id", "tax-2027")
+words = ("withdraw", tax_office, 2500, "--from", "tax", "--id", "tax-2027")
+tax = coop.run(*words)
 net.ended(payout)
+if "fills it only when it ends" in tax.stderr:
+    tax = coop.run(*words)
 if tax.returncode and "short" not in tax.stderr:
     broken("the tax was refused for another reason")
 verdict(

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use marrowgate_ledger::NONCE_WORD_UNITS;
-use marrowgate_types::{Amount, Call, Nonce, Units};
+use marrowgate_types::{Address, Amount, Call, Nonce, Units};
 
 use super::books::Books;
 use super::notes::{Notes, is_verbose};
@@ -87,6 +87,18 @@ impl Cost {
                 fee.and_then(|it| it.checked_add(self.fee)).context("the fee would overflow")?;
         }
         Ok(self)
+    }
+
+    /// Why `sender` cannot prepay this, if they cannot.
+    pub(super) async fn shortfall(
+        &self,
+        books: &Books,
+        sender: Address,
+    ) -> anyhow::Result<Option<String>> {
+        let held = books.balance(sender).await?;
+        let (coins, fee) = (books.coins(held), books.coins(self.fee));
+        Ok((held < self.fee)
+            .then(|| format!("{sender} has too few coins ({coins}) to prepay {fee}")))
     }
 
     pub(super) fn notes(&self, books: &Books, global: &Global) -> Notes {

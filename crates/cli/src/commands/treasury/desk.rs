@@ -137,7 +137,7 @@ impl Desk<'_> {
             (Attempt::Follow(id), _) | (_, Some(id)) => self.follow_payment(under_way(id)).await,
             (Attempt::Send(nonce), None) => {
                 self.check_approval(&ahead, order, &call)?;
-                self.report_payment(&self.attempt(nonce, call).await?)
+                self.report_payment(&self.attempt(order, nonce, call).await?)
             }
         }
     }
@@ -255,13 +255,24 @@ impl Desk<'_> {
     }
 
     /// Sends a payment's call, and follows the transaction that has its nonce.
-    async fn attempt(&self, nonce: Nonce, call: Call) -> anyhow::Result<TransactionInfo> {
+    async fn attempt(
+        &self,
+        order: &Order,
+        nonce: Nonce,
+        call: Call,
+    ) -> anyhow::Result<TransactionInfo> {
         // Only a block shows it to the other officers' commands, so even `--wait none` waits for one.
         let is_alone = self.books.reader.officers().await?.addresses.len() == 1;
         let until = if is_alone && self.session.is_hasty() { Until::None } else { Until::Held };
-        let action = Action::Call(self.prepare(call.clone()).await?);
-        let transaction = self.session.signer.sign_with(nonce, action)?;
-        self.send_or_follow(transaction, &call, until).await
+        let Session { signer, .. } = &self.session;
+        let first = pay::first_proposal(&self.books, order, &call, Some(signer.address())).await?;
+        let action = Action::Call(self.prepare_after(first.clone(), call.clone()).await?);
+        if let Some(first) = first {
+            // Whatever fails this fails the approval too, which then says why.
+            let sent = self.session.send_quietly(signer.sign(Action::Call(first))?, until).await;
+            sent.context("the payment was not sent, since its proposal comes first")?;
+        }
+        self.send_or_follow(signer.sign_with(nonce, action)?, &call, until).await
     }
 
     /// Sends a transaction that makes `call`. Follows it, or a like one that took its nonce.
@@ -313,6 +324,11 @@ impl Desk<'_> {
 
     /// Stops if the call cannot succeed. If it is long, it offers a tip, and its cost is printed.
     async fn prepare(&self, call: Call) -> anyhow::Result<Call> {
+        self.prepare_after(None, call).await
+    }
+
+    /// The same, if a short call is to come `first`. It stops unless the sender can pay for both.
+    async fn prepare_after(&self, first: Option<Call>, call: Call) -> anyhow::Result<Call> {
         let trial = Trial::of(&self.books, self.session.signer.address(), call, self.args);
         let Trial { mut call, obstacle, is_long } = trial.await?;
         if let Some(obstacle) = obstacle {
@@ -320,11 +336,25 @@ impl Desk<'_> {
         }
         let tip = self.args.tip(&self.books.params)?;
         call.tip = tip.unwrap_or_default();
-        if is_long {
-            let cost = Cost::now(&self.books, &call, tip).await?;
-            eprintln!("{}", cost.notes(&self.books, self.global).text);
-            call.tip = cost.tip;
+        if !is_long && first.is_none() {
+            return Ok(call);
         }
+        // A short call offers no tip of its own accord.
+        let cost =
+            Cost::now(&self.books, &call, if is_long { tip } else { Some(call.tip) }).await?;
+        let (sender, has_first) = (self.session.signer.address(), first.is_some());
+        let cost = cost.after(&self.books, first).await?;
+        // A sponsor may pay a member's fees.
+        if has_first
+            && sender.as_member().is_none()
+            && let Some(why) = cost.shortfall(&self.books, sender).await?
+        {
+            bail!("nothing was sent: {why}");
+        }
+        if is_long {
+            eprintln!("{}", cost.notes(&self.books, self.global).text);
+        }
+        call.tip = cost.tip;
         Ok(call)
     }
 

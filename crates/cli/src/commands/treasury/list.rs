@@ -224,7 +224,7 @@ async fn report_dry_run(
     };
     let notes = &mut run.notes;
     notes.add("order", pay::summarise(order, decimals));
-    notes.add_money("paid", ahead.cost(order), decimals);
+    notes.add_money("paid", order.net(), decimals);
     if let Some(warning) = slips::warning(books, order).await? {
         notes.add("warning", warning);
     }

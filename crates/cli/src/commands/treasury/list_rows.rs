@@ -39,7 +39,7 @@ pub(super) async fn print(
         for (name, sum) in ["amount", "withheld", "retained"].into_iter().zip(stated) {
             notes.add_money(name, sum, decimals);
         }
-        notes.add_money("paid", order.cost(0), decimals);
+        notes.add_money("paid", order.net(), decimals);
         Ok(notes)
     });
     table.finish(outcome, global)

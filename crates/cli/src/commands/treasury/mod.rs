@@ -26,6 +26,7 @@ mod motions;
 mod notes;
 mod old_keys;
 mod pay;
+mod pot;
 mod report;
 mod rescue;
 mod reserve;
@@ -72,6 +73,8 @@ enum Command {
     Grant(pay::Grant),
     /// Pay one address from the treasury
     Withdraw(pay::Withdraw),
+    /// Put coins into the pot for tax or equity, or free them
+    Pot(pot::Args),
     /// Hand in your coins as a member, to be paid to your bank account
     CashOut(cash_out::Args),
     /// Take members' cash-outs, write them as a file for the bank, and credit what it returns
@@ -136,6 +139,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Discard(args) => list::discard(args, global).await,
         Command::Grant(args) => pay::grant(args, global).await,
         Command::Withdraw(args) => pay::withdraw(args, global).await,
+        Command::Pot(args) => pot::run(args, global).await,
         Command::CashOut(args) => cash_out::run(args, global).await,
         Command::Bank(args) => bank::run(args, global).await,
         Command::Export(args) => rows::export(args, global).await,

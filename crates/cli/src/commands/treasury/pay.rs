@@ -2,8 +2,8 @@
 
 use anyhow::{bail, ensure};
 use marrowgate_treasury::{
-    Ahead, Fate, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, Prospect,
-    Terms, on, strands, units,
+    Ahead, Fate, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, Pot, ProposalId, Prospect,
+    Terms, on, strands, units, without_basis,
 };
 use marrowgate_types::{Address, Amount, Call, Hash, Params, TxId};
 
@@ -11,7 +11,7 @@ use super::books::Books;
 use super::desk::SendArgs;
 use super::notes::Notes;
 use super::trial::DryRun;
-use super::{rows, slips};
+use super::{pot, rows, slips};
 use crate::Global;
 use crate::send::{parse_coins, parse_title};
 
@@ -36,7 +36,7 @@ pub(super) struct Dividend {
     /// Pay nothing to a member whose part is less than this. It stays in the treasury
     #[arg(long, value_name = "COINS")]
     minimum: Option<String>,
-    /// Withhold this percentage of each part, such as 26.375. It stays in the treasury
+    /// Withhold this percentage of each part, such as 26.375. It goes into the pot `tax`
     #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
     withhold: Option<u32>,
 }
@@ -86,6 +86,9 @@ pub(super) struct Withdraw {
     address: Address,
     /// How much, in coins
     amount: String,
+    /// Take the coins out of this pot: `tax` or `equity`
+    #[arg(long, value_name = "POT", value_parser = pot::parse)]
+    from: Option<Pot>,
     /// A name for this withdrawal. No name is ever paid twice [default: a new one]
     #[arg(long, value_name = "NAME")]
     id: Option<String>,
@@ -143,7 +146,9 @@ async fn dry_run(
     global: &Global,
 ) -> anyhow::Result<()> {
     let call = approval(books, order, Asked::Anew(title)).await?;
-    let mut run = DryRun::of(books, call, &send.call, global).await?;
+    let sender = global.key.is_some().then(|| global.sender()).transpose()?;
+    let first = first_proposal(books, order, &call, sender).await?;
+    let mut run = DryRun::after(books, first, call, &send.call, global).await?;
     let (prospect, decimals) = (books.reader.prospect(order).await?, books.params.decimals);
     if prospect.is_fixed {
         run.notes.add_record_date(prospect.record);
@@ -217,7 +222,8 @@ pub(super) async fn approval(
     order: &Order,
     asked: Asked<'_>,
 ) -> anyhow::Result<Call> {
-    if let PaymentKind::Withdrawal { to } = order.kind
+    pot::check(books, order).await?;
+    if let Some(to) = order.kind.recipient()
         && let Some(what) = strands(&books.client, to).await?
     {
         bail!("nothing was sent: {to} is {what}, and money that is paid to it is stranded");
@@ -241,6 +247,28 @@ pub(super) async fn approval(
         Asked::Proposal(id) => treasury.approve(Part::Fund, id, 0),
     };
     Ok(on(Call { max_units, ..call }, basis))
+}
+
+/// The call that only proposes what this `approval` of `sender`, or else of any officer, would pay at once. A
+/// payout that is stopped keeps none of its writes, so its record date must be fixed before it.
+pub(super) async fn first_proposal(
+    Books { reader, .. }: &Books,
+    order: &Order,
+    approval: &Call,
+    sender: Option<Address>,
+) -> anyhow::Result<Option<Call>> {
+    let (officers, (call, basis)) = (reader.officers().await?, without_basis(approval.clone()));
+    let is_alone =
+        officers.threshold == 1 && sender.is_none_or(|it| officers.addresses.contains(&it));
+    // Earlier funds lack the method, as they lack pots.
+    let is_needed = is_alone
+        && order.kind.pays_members()
+        && !reader.prospect(order).await?.is_fixed
+        && reader.pots().await?.is_some();
+    let title = borsh::from_slice::<(Order, String)>(&call.input).ok().map(|it| it.1);
+    Ok(basis
+        .filter(|_| is_needed)
+        .map(|it| on(reader.treasury().propose_only(order, title.as_deref()), it)))
 }
 
 /// Says so if `order` goes by another register than that of the present `revision`. Fails if a lapsed
@@ -282,18 +310,20 @@ async fn check_record_date(
 }
 
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
-    let Withdraw { send, address: to, amount: coins, id, title } = args;
-    let kind = PaymentKind::Withdrawal { to };
+    let Withdraw { send, address: to, amount: coins, from, id, title } = args;
+    let kind = from.map_or(PaymentKind::Withdrawal { to }, |from| PaymentKind::Draw { from, to });
     let desk = send.open(global).await?;
     let amount = desk.session.amount(&coins)?;
-    let words = format!("withdraw {} from {} to {to}", desk.books.coins(amount), send.treasury);
+    let source = from.map_or(String::new(), |it| format!("the pot {} of ", it.name()));
+    let words =
+        format!("withdraw {} from {source}{} to {to}", desk.books.coins(amount), send.treasury);
     if let Some(id) = id {
         desk.session.take_over_note(words, &id).await?;
         let order = Order { id, kind, amount };
         return desk.pay(&order, approval(&desk.books, &order, Asked::Anew(&title)).await?).await;
     }
     // This comes first, since an earlier payment may have left too little for a trial of this one.
-    let name = async |_: &_, _| slips::name_withdrawal(&desk.books, to, amount).await;
+    let name = async |_: &_, _| slips::name_withdrawal(&desk.books, kind, to, amount).await;
     let unnamed = desk.session.unnamed(words, None, name).await?;
     let order = Order { id: unnamed.name.clone(), kind, amount };
     desk.pay_unnamed(unnamed, &order, approval(&desk.books, &order, Asked::Anew(&title)).await?)
@@ -310,6 +340,15 @@ pub(super) fn summarise(Order { id, kind, amount }: &Order, decimals: u8) -> Str
         }
         PaymentKind::Grant => format!("grant {id:?} of {coins} to each member"),
         PaymentKind::Withdrawal { to } => format!("withdrawal {id:?} of {coins} to {to}"),
+        PaymentKind::Draw { from, to } => {
+            format!("withdrawal {id:?} of {coins} from the pot {} to {to}", from.name())
+        }
+        PaymentKind::Earmark { into } => {
+            format!("addition {id:?} of {coins} to the pot {}", into.name())
+        }
+        PaymentKind::Release { from } => {
+            format!("release {id:?} of {coins} from the pot {}", from.name())
+        }
         PaymentKind::DividendWith(terms) => {
             format!("dividend {id:?} of {coins}{}", terms_in_words(terms, decimals))
         }
@@ -351,7 +390,11 @@ pub(super) fn describe(payment: &Payment, decimals: u8, notes: &mut Notes) {
     notes.add_money("paid", *paid, decimals);
     let kept = order.amount.saturating_sub(*paid);
     match order.kind {
-        PaymentKind::Withdrawal { .. } | PaymentKind::Returns { .. } => return,
+        PaymentKind::Withdrawal { .. }
+        | PaymentKind::Returns { .. }
+        | PaymentKind::Draw { .. }
+        | PaymentKind::Earmark { .. }
+        | PaymentKind::Release { .. } => return,
         PaymentKind::List(List { rows, withheld, retained, .. }) => {
             notes
                 .add_money("withheld", withheld, decimals)

@@ -64,10 +64,11 @@ pub(super) async fn refuse_respelt(
 /// moment approve one proposal.
 pub(super) async fn name_withdrawal(
     Books { reader, .. }: &Books,
+    kind: PaymentKind,
     to: Address,
     amount: Amount,
 ) -> anyhow::Result<String> {
-    let is_alike = |it: &Order| (it.kind, it.amount) == (PaymentKind::Withdrawal { to }, amount);
+    let is_alike = |it: &Order| (it.kind, it.amount) == (kind, amount);
     // Read first, so that a withdrawal which is paid meanwhile is not missed.
     let ahead = Ahead::read(reader).await?;
     let paid = reader.payments().await?.into_iter().map(|it| it.payment);
@@ -84,7 +85,8 @@ pub(super) async fn name_withdrawal(
              name as --id. If you mean another, give --id and a new name"
         );
     }
-    let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
+    let pot = kind.source().map_or(Vec::new(), |it| encode(&it));
+    let terms = Hash::of(&[encode(&(to, amount, paid.len() as u64)), pot].concat());
     Ok(format!("{MADE_UP}{:.24}", terms.to_string()))
 }
 

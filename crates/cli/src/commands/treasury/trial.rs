@@ -98,11 +98,7 @@ impl DryRun {
         let cost = cost.after(books, upload).await?;
         let mut obstacles = Vec::from_iter(obstacle);
         if let Some(sender) = sender {
-            let coins = books.balance(sender).await?;
-            if coins < cost.fee {
-                let (coins, fee) = (books.coins(coins), books.coins(cost.fee));
-                obstacles.push(format!("{sender} has too few coins ({coins}) to prepay {fee}"));
-            }
+            obstacles.extend(cost.shortfall(books, sender).await?);
         }
         Ok(Self { notes: cost.notes(books, global), obstacles })
     }

@@ -66,6 +66,8 @@ pub(super) async fn books(args: Args, global: &Global) -> anyhow::Result<()> {
         ("closing", books.closing()),
         ("withheld", particulars().map(|it| it.withheld).sum()),
         ("retained", particulars().map(|it| it.retained).sum()),
+        ("tax_pot", books.pots[1][0]),
+        ("equity_pot", books.pots[1][1]),
     ] {
         notes.add_money(name, amount, params.decimals);
     }
@@ -108,8 +110,9 @@ async fn settled_payouts(reader: &Reader, period: Period) -> anyhow::Result<Vec<
 }
 
 pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
-    let (Books { reader, params, .. }, period) = args.open(global).await?;
-    let payments = settled_payouts(&reader, period).await?;
+    let (books, period) = args.open(global).await?;
+    let Books { reader, params, .. } = &books;
+    let payments = settled_payouts(reader, period).await?;
     let row_counts = payments.iter().map(|it| match it.payment.order.kind {
         PaymentKind::List(list) => list.rows,
         _ => it.payment.members,
@@ -142,5 +145,6 @@ pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
         payments.iter().map(|it| it.payment.paid).sum(),
         params.decimals,
     );
+    super::pot::describe(&books, &mut notes).await?;
     table.finish(printed.map(|()| notes), global)
 }

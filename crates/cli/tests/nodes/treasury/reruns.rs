@@ -36,7 +36,8 @@ fn a_payment_that_those_ahead_of_it_would_fail_is_refused_as_its_dry_run_is() {
     );
     let fits = office.run("ann", &format!("treasury grant {treasury} 0.005 --id fees --dry-run"));
     assert_eq!(fits["obstacles"], json!([]));
-    assert_eq!(block_on(office.network.client(0).open_calls(ann)).unwrap().calls.len(), 2);
+    // The first dividend, and the proposal and the approval of the second.
+    assert_eq!(block_on(office.network.client(0).open_calls(ann)).unwrap().calls.len(), 3);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The steps of elections and cash-outs.
 
 use marrowgate_treasury::{
-    BallotAction, BallotRules, CashOutTerms, Order, Part, PaymentKind, Quorum, RegisterAction,
+    BallotAction, BallotRules, CashOutTerms, Order, Part, PaymentKind, Pot, Quorum, RegisterAction,
     Slate, SlatePlan, Traced, returns_order,
 };
 use marrowgate_types::{Address, Amount, Call};
@@ -19,7 +19,8 @@ const CURRENCIES: [&str; 2] = ["EUR", "CHF"];
 impl Story {
     /// A story with elections and cash-outs.
     pub(crate) fn with_elections_and_a_bank(mut self) -> Result<Self, Fault> {
-        let steps: [(Step, usize); 11] = [
+        let steps: [(Step, usize); 12] = [
+            (Self::use_a_pot, if self.world.has_pots() { 3 } else { 0 }),
             (Self::overdraw_behind_a_grant, 1),
             (Self::offer, 2),
             // An empty treasury pays nothing that others would wait behind, so most stories keep it full.
@@ -69,10 +70,26 @@ impl Story {
         self.propose(act, call)
     }
 
+    /// Fills a pot, or takes out of it about what it holds.
+    fn use_a_pot(&mut self) -> Checked {
+        let pot = *Pot::FIXED.choose(&mut self.rng).unwrap();
+        let held = self.world.model.fund.pots[pot as usize].0;
+        let kinds = [
+            PaymentKind::Earmark { into: pot },
+            PaymentKind::Draw { from: pot, to: STAFF[0] },
+            PaymentKind::Release { from: pot },
+        ];
+        let kind = *kinds.choose(&mut self.rng).unwrap();
+        let amount =
+            Amount([held / 2, held, held + 1, 500].choose(&mut self.rng).copied().unwrap().max(1));
+        let order = Order { id: self.name('q', 20), kind, amount };
+        let call = self.world.chain.treasury.pay(&order, 0);
+        self.propose(Act::Pay(order), call)
+    }
+
     /// Withdraws all that is not set aside, or one unit more.
     fn empty_the_fund(&mut self) -> Checked {
-        let fund = &self.world.model.fund;
-        let free = fund.balance() - fund.cash_outs.set_aside();
+        let free = self.world.model.fund.free();
         let amount = free + Amount((free == Amount::ZERO || self.chance(0.7)).into());
         let order =
             Order { id: self.name('e', 9), kind: PaymentKind::Withdrawal { to: STAFF[0] }, amount };
@@ -84,7 +101,7 @@ impl Story {
     fn overdraw_behind_a_grant(&mut self) -> Checked {
         self.cash_out()?;
         let model = &self.world.model;
-        let free = model.fund.balance() - model.fund.cash_outs.set_aside();
+        let free = model.fund.free();
         let Some(left) = free.checked_sub(Amount(model.register.members.len() as u128)) else {
             return Ok(());
         };
