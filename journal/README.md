@@ -55,6 +55,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [sheet-control-totals](sheet-control-totals.md) | Why do stated totals, and not guesses, settle a sheet with two readings? |
 | [loading-members](loading-members.md) | What limits the loading of 400,000 members? |
 | [import-review](import-review.md) | How do the other officers see what an import changes? |
+| [files-come-with-counts](files-come-with-counts.md) | Why does every file need its counts, and which guesses did that delete? |
 | [daily-changes](daily-changes.md) | How are a few rows changed without the whole sheet or the whole board? |
 | [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
 | [one-record-date](one-record-date.md) | How does a proposal keep one record date, and which approvals does a cancel end? |
@@ -68,12 +69,14 @@ An entry describes the project as it was when the entry was written. The [manual
 | [elections](elections.md) | How did ballots gain seats, quorums and one vote for each member? |
 | [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
+| [checking-the-banks-file](checking-the-banks-file.md) | What must be confirmed, spelled and written before the next bank run closes? |
 | [lost-bank-runs](lost-bank-runs.md) | How is a bank run put back after a restore? |
 | [books](books.md) | Where do a treasury's books come from? |
 | [ids-with-two-readings](ids-with-two-readings.md) | What does a command do when an id may mean two people? |
 | [who-a-row-is](who-a-row-is.md) | How does one function say which member a row of an import is? |
 | [checks-before-money-moves](checks-before-money-moves.md) | What is checked before a list is paid, or a bank run is closed? |
 | [treasury-at-size](treasury-at-size.md) | What do its commands cost with 25 million members? |
+| [pots](pots.md) | How is withheld tax kept from other payments, and where did the fund find room? |
 | [treasury-model](treasury-model.md) | How are the treasury's features tested together? |
 | [treasury-trial](treasury-trial.md) | What went wrong when it was first used from the docs alone? |
 
@@ -97,6 +100,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [what-an-acknowledgement-promises](what-an-acknowledgement-promises.md) | What can a node promise when it accepts a transaction or a cancel? |
 | [nonces-in-clients](nonces-in-clients.md) | How do two programs with one key avoid each other's nonces? |
 | [paying-once](paying-once.md) | How can a payment's command be run again safely? |
+| [emptying-payments](emptying-payments.md) | Why does a payment of the whole balance need a name? |
 | [payment-names](payment-names.md) | Why does every payment have a plain name? |
 | [freshness](freshness.md) | How does a node know that its answer is not stale? |
 | [cursors](cursors.md) | How does a cursor name its block, so that a restore skips nothing? |

@@ -25,7 +25,7 @@ use tokio::time::timeout;
 pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
 pub(crate) use self::named::is_cancel;
 pub(crate) use self::notes::Note;
-pub(crate) use self::payment::{NameArgs, Unnamed, parse_title};
+pub(crate) use self::payment::{NameArgs, Paid, Unnamed, parse_title};
 use crate::long_json::LongJson;
 use crate::progress::Progress;
 use crate::{Global, show};
@@ -196,7 +196,16 @@ impl<'a> Session<'a> {
         self.send_with_advice(transaction, until, None).await
     }
 
-    /// The same, with a line that its user needs if the command is interrupted.
+    /// The same without a word, for one that only prepares another. Scripts take the first id that is printed.
+    pub(crate) async fn send_quietly(
+        &self,
+        transaction: Transaction,
+        until: Until,
+    ) -> anyhow::Result<()> {
+        Ok(self.follow(transaction.id(), Some(&transaction), until).await.map(drop)?)
+    }
+
+    /// As [`Self::send_until`], with a line that its user needs if the command is interrupted.
     async fn send_with_advice(
         &self,
         transaction: Transaction,
