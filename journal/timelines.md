@@ -41,6 +41,9 @@ Going back is one ceremony, which gives the new history a random id. [The manual
 - **"The highest round is the base."** A second model, with Byzantine producers and half-done handovers, found that one liar can confirm a block of the new epoch that conflicts with a final block
   of the old. So the base is chosen as a leader chooses a parent: it must descend from the highest block that any card has voted to finalize.
 - **"Starting the node is enough to void a card."** A snapshot from between `card` and `join` is a second live card. So a card also remembers the marks, and a blank disk writes one when it draws its card.
+- **"Any blank disk has a record that says so."** One that has only lost its mark does not, so its card remembered no mark, and came back to life when the next mark was lost too. One of 900 simulated stories
+  replaced final blocks that way. Now every card has a mark.
+- **"A producer may fetch any follower's state."** That skipped blocks which only the follower's log had, and no producer could get them afterwards. The old condition guards data and not branches, so it came back.
 - **"Every doubt can go."** A chain of 0.5.0 may already have a lost branch, and a producer that has since got a new disk has no `gone-back`. So such chains keep a few doubts until their first restart.
   A new chain has none.
 - **"A joined producer is ready when its peers answer."** The simulator found one that was ready a block short of the base, in 6 of 1,000 seeds. The base may have no certificate, so nothing had told it to wait.

@@ -1,5 +1,6 @@
 //! Every block of the chain, wherever this node has it, and deleting what it need not keep.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_disk::Disk;
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::code::{STRIPE_BYTES, Seal};
 use crate::files::{Part, Stage};
+use crate::holdings::Holdings;
 use crate::seat::Seating;
 use crate::segments::{Need, SegmentStore};
 
@@ -136,6 +138,12 @@ impl BlockStore {
     /// The heights of the blocks that are on this node's own disk in full.
     pub fn held(&self) -> Ranges {
         self.segment_store.heights_in(&self.segment_store.wholes()).with(&self.log.held())
+    }
+
+    /// Whether the blocks at `heights` all lie in segments of which `holdings` has the seal.
+    pub fn are_sealed_in(&self, holdings: &Holdings, heights: RangeInclusive<Height>) -> bool {
+        let segment = |height: &Height| self.segment_store.segment_of(*height);
+        holdings.sealed.covers(segment(heights.start())..=segment(heights.end()))
     }
 
     /// The seal of the segment with the block at `height`.

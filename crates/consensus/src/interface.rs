@@ -186,7 +186,7 @@ pub enum Fitness {
 
 /// The way out of every wait for witnesses, in an order that loses nothing which some copy still holds.
 pub const LAST_RESORT: &str = "restart the chain. First `marrowgate restore` the newest backups, and run \
-    every node, followers too, until their heights agree. Then stop the producers, run `marrowgate chain \
+    every node, followers too, until none is ahead of the producers. Then stop the producers, run `marrowgate chain \
     restart card` on each, `assemble` the cards once, and `join` on every node. A lone producer does \
     those three by one start with --trust-disk";
 
@@ -224,6 +224,12 @@ pub enum Hindrance {
          waiting will not help. Put back their own disks. If those are gone, {LAST_RESORT}"
     )]
     Unprovable { doubtful: usize },
+    #[error(
+        "a follower has proved that block {height} is final, which this disk lacks. If this producer does not \
+         catch up, make a `backup --partial` of that node, and `restore` it here together with your \
+         latest full backup. A restart of the chain before that would lose those blocks"
+    )]
+    LaterBlock { height: Height },
     #[error(
         "this producer's log has lost block {height}, which it is locked on, and no other producer \
          has given it back. Start the others. If none has it, {LAST_RESORT}"

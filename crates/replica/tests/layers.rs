@@ -10,17 +10,19 @@ const LEDGER: [&str; 12] = [
     "chain", "query", "sandbox",
 ];
 
-const REPLICA: [&str; 23] = [
+const REPLICA: [&str; 25] = [
     "testing",
     "time",
     "limits",
     "error",
+    "emergency",
     "config",
     "sample",
     "stages",
     "job",
     "wire",
     "view",
+    "past",
     "event",
     "io",
     "peers",
@@ -32,7 +34,7 @@ const REPLICA: [&str; 23] = [
     "freshness",
     "health",
     "producer",
-    "emergency",
+    "restart",
     "replica",
 ];
 

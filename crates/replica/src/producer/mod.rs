@@ -53,6 +53,8 @@ pub(crate) struct Producer {
     pub(crate) unsaved_handovers: Vec<Arc<Handover>>,
     /// The verdict on the disk at the start, until its doubt has been settled.
     trust: Trust,
+    /// A final block that a follower has shown, and that has yet to come.
+    pub(crate) later_block: Option<Height>,
     /// The uptime since which too few producers have been able to make blocks.
     stalled_ms: Option<u64>,
     /// The rounds of the last final and confirmed blocks of which it has told consensus.
@@ -172,6 +174,7 @@ impl Producer {
             votes: Arc::new(Mutex::new(votes)),
             unsaved_handovers: succession.all().to_vec(),
             trust,
+            later_block: None,
             stalled_ms: None,
             told: Default::default(),
             turn: None,
@@ -186,7 +189,8 @@ impl Producer {
 
     /// What doubts about the producers' disks are holding up, if anything.
     pub(crate) fn hindrance(&self) -> Option<Hindrance> {
-        self.consensus.hindrance().or(match self.trust {
+        let later_block = self.later_block.map(|height| Hindrance::LaterBlock { height });
+        later_block.or(self.consensus.hindrance()).or(match self.trust {
             Trust::LacksBlock(BlockRef { height, .. }) if self.consensus.is_stalled() => {
                 Some(Hindrance::LostBlock { height })
             }
@@ -242,6 +246,9 @@ impl Producer {
         let is_stranded = |it| matches!(it, Hindrance::TooManyRestored { .. });
         self.hindered = self.hindrance().map(|hindrance| {
             let (before, due_ms) = self.hindered.unzip();
+            let lacks_block = |it| matches!(it, Hindrance::LaterBlock { .. });
+            let due_ms =
+                due_ms.filter(|_| !lacks_block(hindrance) || before.is_some_and(lacks_block));
             let due_ms = due_ms.unwrap_or(uptime_ms + patience_ms);
             if due_ms <= uptime_ms || is_stranded(hindrance) && !before.is_some_and(is_stranded) {
                 let name = |id: ProducerId| committee.name(id);

@@ -68,8 +68,14 @@ impl Replica {
     /// Lets the followers go once blocks are made again, and has a restart's base fetched and run.
     pub(super) fn tend_stall(&mut self) {
         if self.uses_followers {
-            self.with_producer(|it, around| it.tell_of_held_blocks(around));
-            self.uses_followers = self.seeks_chain();
+            let own = self.chain.finalized().block.height;
+            let shown = self.chain.tree.best_final.as_ref().map(|it| it.block.height);
+            let later_block = shown.filter(|&it| it > own && self.is_stalled());
+            self.with_producer(|it, around| {
+                it.later_block = later_block;
+                it.tell_of_held_blocks(around);
+            });
+            self.uses_followers = self.seeks_chain() || later_block.is_some();
             if !self.uses_followers && self.role.is_producer() {
                 self.peers.links.values_mut().for_each(|link| link.gets = Place::None);
             }

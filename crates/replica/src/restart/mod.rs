@@ -61,7 +61,7 @@ pub enum RestartError {
     #[error(
         "this restart may lose blocks after {base}, even final ones: {sound} of the producers who stay show \
          from sound disks that there are none, and it takes {needed}. Restore the newest backups and run every \
-         node until the heights agree, and make the cards again. If no later block can be had, add \
+         node until none is ahead of the producers, and make the cards again. If no later block can be had, add \
          --may-lose-blocks"
     )]
     MayLoseBlocks { base: Height, sound: usize, needed: usize },

@@ -9,8 +9,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Around, Syncer};
 use crate::chain::recovery::last_final_from;
+use crate::peers::Link;
 use crate::sync::{Download, Imported, Target};
-use crate::{JobKind, Peer, Request, Response, Settings, Tip};
+use crate::{JobKind, Peer, Request, Response, Settings, Status, Tip};
 
 /// How often a node asks for a target while it needs one.
 const ASK_GAP_MS: u64 = 500;
@@ -69,6 +70,17 @@ impl Progress {
     fn download_mut(&mut self) -> Option<&mut Download> {
         if let Self::Fetching(download) = self { Some(download) } else { None }
     }
+}
+
+/// The height of the state that this node could fetch from `peer`. A producer takes a follower's only if it
+/// can then get every block that it has skipped, since no other producer may have those.
+fn state_offered_by(around: &Around<'_>, peer: Peer, link: &Link) -> Height {
+    let Status { checkpoint, holdings, .. } = &link.status;
+    let skipped = around.chain.finalized().block.height.next()..=*checkpoint;
+    let is_lossless = !around.io.is_producer()
+        || peer.producer().is_some()
+        || around.archive.store().are_sealed_in(holdings, skipped);
+    if is_lossless { *checkpoint } else { Height::ZERO }
 }
 
 impl Syncer {
@@ -137,7 +149,10 @@ impl Syncer {
     /// The peers that may have the state at `height`.
     fn state_sources(&self, around: &Around<'_>, height: Height) -> Vec<Peer> {
         let sources = around.peers.sources(around.io.is_producer());
-        sources.filter(|(_, link)| link.status.checkpoint >= height).map(|(peer, _)| peer).collect()
+        sources
+            .filter(|&(peer, link)| state_offered_by(around, peer, link) >= height)
+            .map(|(peer, _)| peer)
+            .collect()
     }
 
     /// Whether to start towards a final state, or turn to it because the present one has stalled.
@@ -183,7 +198,7 @@ impl Syncer {
         }
         let mut offers = BTreeMap::<Height, Vec<Peer>>::new();
         for (peer, link) in around.peers.sources(around.io.is_producer()) {
-            offers.entry(link.status.checkpoint).or_default().push(peer);
+            offers.entry(state_offered_by(around, peer, link)).or_default().push(peer);
         }
         offers.retain(|&height, _| {
             self.progress.is_under_way() || self.is_worth_syncing(around, height)

@@ -62,12 +62,16 @@ pub fn draw_card(
     if let SavedCard::Live(number) = saved_card(disk, start)? {
         return Ok(number);
     }
-    // A blank disk may have no mark yet, and the loss of a later one would then bring its card back.
+    // A card needs a mark outside the home, or the loss of a later one would bring it back to life.
     let (mut votes, saved) = Votes::open(disk, start)?;
-    if saved.is_none_or(|it| it.record.is_behind()) {
-        votes.begin_era(start.now);
-        let no_votes = Record::first().progress().expect("a first record is not behind");
-        votes.marks.note((votes.file.era, no_votes))?;
+    if !votes.marks.has_outside {
+        let own = saved.and_then(|it| it.record.progress()).filter(|_| !votes.marks.is_kept);
+        // A disk that is blank, if only for the loss of its mark, must stay so.
+        if own.is_none() {
+            votes.begin_era(start.now);
+        }
+        let progress = own.or(Record::first().progress()).expect("a first record is not behind");
+        votes.marks.note_outside((votes.file.era, progress));
     }
     let found = read_marks(disk, start)?;
     let (marks, has_outside_mark) = (found.digest(), found.has_outside);

@@ -166,9 +166,14 @@ impl Marks {
         Era(now.0.max(latest.0.saturating_add(1)))
     }
 
-    pub(super) fn note(&mut self, mark: Mark) -> Result<(), StoreError> {
+    /// Writes `mark` only outside the home. So if that is the wrong folder, the home stays as it was.
+    pub(super) fn note_outside(&mut self, mark: Mark) {
+        self.write(mark, |place| place.is_outside_home);
+    }
+
+    fn write(&mut self, mark: Mark, is_due: impl Fn(&MarkPlace) -> bool) {
         let bytes = encode(&(self.owner, mark));
-        for file in &mut self.files {
+        for file in self.files.iter_mut().filter(|it| is_due(&it.place)) {
             if let Err(error) = file.write(&bytes)
                 && !std::mem::replace(&mut file.has_warned, true)
             {
@@ -179,6 +184,10 @@ impl Marks {
                 );
             }
         }
+    }
+
+    pub(super) fn note(&mut self, mark: Mark) -> Result<(), StoreError> {
+        self.write(mark, |_| true);
         let is_durable = |it: &MarkFile| it.place.is_outside_home && it.writer.is_some();
         if !self.is_kept && self.files.iter().any(is_durable) {
             self.data.replace(KEPT, &[]).map_err(LogError::io(KEPT))?;

@@ -315,11 +315,14 @@ fn data_that_is_behind_its_backup_stays_blank_when_that_is_out_of_reach() {
 }
 
 #[test]
-fn a_card_is_live_once_and_on_one_disk_whether_that_was_sound_or_empty() {
+fn a_card_is_live_once_and_on_one_disk_whatever_that_was_before() {
     let sound = Machine::joined();
     sound.start().votes.save(&voted(1)).unwrap();
-    for machine in [sound, Machine::empty()] {
+    let unmarked = Machine { other: MemDisk::new(), ..sound.with(sound.data.snapshot()) };
+    for machine in [sound, unmarked, Machine::joined(), Machine::empty()] {
+        let was_sound = machine.trust() == Trust::Sound;
         let number = machine.draw_card(1);
+        assert_eq!(machine.trust() == Trust::Sound, was_sound);
         assert_eq!((machine.draw_card(2), machine.card()), (number, SavedCard::Live(number)));
         assert_eq!(machine.with(machine.data.copy()).card(), SavedCard::None);
         let snapshot = machine.with(machine.data.snapshot());
