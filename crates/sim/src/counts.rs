@@ -55,7 +55,8 @@ macro_rules! seen {
             ];
 
             /// Those that a story reaches, beside those.
-            pub const OF_STORIES: [Self; 18] = [
+            pub const OF_STORIES: [Self; 19] = [
+                Self::FollowerRestored,
                 Self::Resumed,
                 Self::LossyRestart,
                 Self::SetAside,
@@ -163,6 +164,7 @@ seen! {
     RestartUnderComputation: "restart with a computation live",
     RestartDropsDecision: "restart in place of a decided change",
     RestartAfterLies: "restart without a Byzantine producer",
+    FollowerRestored: "follower that stayed ahead restored into a producer",
     SetAside: "data set aside by a join",
     OtherTimeline: "link refused to a node of another timeline",
     RivalNamed: "assemble that asked which timeline stands",

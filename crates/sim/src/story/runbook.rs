@@ -1,6 +1,7 @@
 //! What the operators do after a disaster, and what they may expect of the chain.
 
 use marrowgate_disk::MemDisk;
+use marrowgate_replica::Hindrance;
 use marrowgate_types::{BlockRef, Committee, ProducerId, Rules};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -174,20 +175,22 @@ impl Story {
             replica.is_some_and(|it| it.view().confirmed.block.height >= last.height)
         };
         let agree = |cluster: &Cluster| producers().all(|&at| has_it(cluster, at));
-        // On a chain that 0.5.0 may have run, a sound producer takes no follower's blocks. So the runbook has
-        // those saved, and restored into it.
-        let cluster = &self.run.cluster;
-        if cluster.setup.rules <= Rules::FIFTH && cluster.audit.standing() == 0 {
-            self.run.pass_until(self.patience_ms(), agree)?;
-            let cluster = &mut self.run.cluster;
-            if producers().all(|&at| !has_it(cluster, at))
-                && let Some(&at) = producers().next()
-                && let Some(&ahead) = running.iter().find(|&&it| has_it(cluster, it))
-            {
-                let restored = cluster.restore(at, &cluster.nodes[ahead].disk.snapshot());
-                restored.map_err(|flaw| violation!(Runbook, "a restore is refused: {flaw}"))?;
-                self.switch_on(at)?;
-            }
+        self.run.pass_until(self.patience_ms(), agree)?;
+        // The runbook has a follower that stays ahead saved, and restored into a producer. A producer must say
+        // that it needs this, unless 0.5.0 may have run the chain: a sound one then takes no follower's blocks.
+        let cluster = &mut self.run.cluster;
+        let is_doubted = cluster.setup.rules <= Rules::FIFTH && cluster.audit.standing() == 0;
+        let is_asked =
+            cluster.views().any(|it| matches!(it.hindrance, Some(Hindrance::LaterBlock { .. })));
+        if (is_doubted || is_asked)
+            && producers().all(|&at| !has_it(cluster, at))
+            && let Some(&at) = producers().next()
+            && let Some(&ahead) = running.iter().find(|&&it| has_it(cluster, it))
+        {
+            let restored = cluster.restore(at, &cluster.nodes[ahead].disk.snapshot());
+            restored.map_err(|flaw| violation!(Runbook, "a restore is refused: {flaw}"))?;
+            self.count(Seen::FollowerRestored);
+            self.switch_on(at)?;
         }
         self.run.await_that("the heights agree", |run| agree(&run.cluster))?;
         Ok(producers().next().map(|_| last))
