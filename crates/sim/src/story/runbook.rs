@@ -1,5 +1,6 @@
 //! What the operators do after a disaster, and what they may expect of the chain.
 
+use marrowgate_archive::backup::Flaw;
 use marrowgate_disk::MemDisk;
 use marrowgate_replica::Hindrance;
 use marrowgate_types::{BlockRef, Committee, ProducerId, Rules};
@@ -187,7 +188,13 @@ impl Story {
             && let Some(&at) = producers().next()
             && let Some(&ahead) = running.iter().find(|&&it| has_it(cluster, it))
         {
-            let restored = cluster.restore(at, &cluster.nodes[ahead].disk.snapshot());
+            let backup = cluster.nodes[ahead].disk.snapshot();
+            let mut restored = cluster.restore(at, &backup);
+            // With blocks missing between the two, the refusal says to move the home's own data aside.
+            if matches!(restored, Err(Flaw::Unrelated { .. })) {
+                cluster.replace_disk(at, MemDisk::new());
+                (restored, self.has_lost_data) = (cluster.restore(at, &backup), true);
+            }
             restored.map_err(|flaw| violation!(Runbook, "a restore is refused: {flaw}"))?;
             self.count(Seen::FollowerRestored);
             self.switch_on(at)?;
