@@ -77,19 +77,21 @@ fn claim(
 /// The same across a restart that begins a timeline, and keeps every seat and the chosen quorum.
 fn across_timelines(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<Hash>, bool)> {
     let (id, mut chain) = (genesis.chain(), founded());
-    let choose = Change::Params(Params { final_quorum: Some(4), ..Params::default() }.into());
-    let before = Committees::new(genesis).then(&choose);
-    let chosen = &make(id, &mut chain, choose, &[0, 1, 2]);
+    let add = Change::AddProducer(producer(4));
+    let choose = Change::Params(Params { final_quorum: Some(3), ..Params::default() }.into());
+    let before = Committees::new(genesis).then(&add).then(&choose);
+    let added = &make(id, &mut chain, add, &[0, 1, 2]);
+    let chosen = &make(id, &mut chain, choose, &[0, 1, 2, 3]);
     let (base, parent) = (certify(id, &chain, &[]).block, before.latest().hash());
     let (time, leavers, cards, sound) = Default::default();
     let restart = Restart { base, time, parent, leavers, cards, sound }.into_handover();
     let next = before.after(&restart).latest().clone();
-    let shown = [chosen, &carry(&mut chain, restart)];
+    let shown = [added, chosen, &carry(&mut chain, restart)];
     let [whole, short] =
-        [4, 3].map(|it| claim(next.signs_as(), &chain, &[0, 1, 2, 3][..it], &shown));
+        [3, 2].map(|it| claim(next.signs_as(), &chain, &[0, 1, 2, 3][..it], &shown));
     let of_old = claim(id, &chain, &[0, 1, 2, 3], &shown);
     let disguise = &HandoverProof::Restart { leavers: vec![], timeline: None };
-    let disguised = claim(id, &chain, &[0, 1, 2, 3], &[chosen, disguise]);
+    let disguised = claim(id, &chain, &[0, 1, 2, 3], &[added, chosen, disguise]);
     let cases = [
         ("a timeline that is trusted", &whole, Some(next.hash()), true),
         ("a timeline that nobody vouches for", &whole, None, false),
