@@ -39,6 +39,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [calls-between-contracts](calls-between-contracts.md) | How can contracts call each other, when a long call holds a lock? |
 | [blocked-calls](blocked-calls.md) | Where does a call wait whose callee is being upgraded? |
 | [contract-upgrades](contract-upgrades.md) | How do new code and a long migration take effect together? |
+| [upgrades-account-for-storage](upgrades-account-for-storage.md) | How does an upgrade avoid misreading stored data, and which methods may contracts call? |
 | [events-without-a-limit](events-without-a-limit.md) | Where do a long call's events go, if no receipt can hold them? |
 | [contract-projects](contract-projects.md) | Where does a new project get the SDK? |
 | [contract-mistakes](contract-mistakes.md) | Which mistakes of authors gave wrong results, and how are they caught? |

@@ -8,6 +8,8 @@ use crate::interface::{MAX_SECTION_BYTES, SECTION, VERSION};
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadInterface {
+    #[error("the section `marrowgate.layout` is not a list of collections")]
+    BadLayout,
     #[error("this is not a WebAssembly module: {0}")]
     NotAModule(String),
     #[error("the section `{SECTION}` has {0} bytes, and the limit is {MAX_SECTION_BYTES}")]

@@ -14,18 +14,11 @@ use crate::{BadInterface, BadValue, UnknownMethod, shared_types};
 /// The custom section that holds a module's interface, as JSON.
 pub const SECTION: &str = "marrowgate.interface";
 /// The custom section in which a module lists the types of its collections.
-const TYPES_SECTION: &str = "marrowgate.types";
+pub(crate) const TYPES_SECTION: &str = "marrowgate.types";
 
 /// Whether a module lists the types of its collections, without which no read of them is checked.
 pub fn lists_types(wasm: &[u8]) -> Result<bool, BadInterface> {
     Ok(custom_section(wasm, TYPES_SECTION)?.is_some())
-}
-
-/// Whether the `old` module lists a collection that the `new` one lacks, or has with other types.
-pub(crate) fn drops_types(old: &[u8], new: &[u8]) -> Result<bool, BadInterface> {
-    let lists = custom_section(old, TYPES_SECTION)?.zip(custom_section(new, TYPES_SECTION)?);
-    Ok(lists
-        .is_some_and(|(old, new)| old.chunks(8).any(|it| !new.chunks(8).any(|kept| kept == it))))
 }
 
 /// Whether a module declares a board, which is then its contract's authority.
@@ -33,7 +26,10 @@ pub fn declares_board(wasm: &[u8]) -> Result<bool, BadInterface> {
     Ok(custom_section(wasm, "marrowgate.board")?.is_some())
 }
 
-fn custom_section<'a>(wasm: &'a [u8], name: &str) -> Result<Option<&'a [u8]>, BadInterface> {
+pub(crate) fn custom_section<'a>(
+    wasm: &'a [u8],
+    name: &str,
+) -> Result<Option<&'a [u8]>, BadInterface> {
     for payload in Parser::new(0).parse_all(wasm) {
         let payload = payload.map_err(|error| BadInterface::NotAModule(error.to_string()))?;
         if let Payload::CustomSection(section) = payload

@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 
 use wasmparser::{Parser, Payload};
 
-use crate::interface::drops_types;
 use crate::{BadInterface, Interface, Kind};
 
 /// The migration of a module that does not describe its interface.
@@ -20,10 +19,6 @@ pub enum UnclearMigration {
     Repeated(String),
     #[error("the module has several new migrations, {0:?}, and an upgrade runs one")]
     Several(Vec<String>),
-    #[error(
-        "the module has no migration, though it changes the types of a collection, or drops one"
-    )]
-    Missing,
     #[error(transparent)]
     Interface(#[from] BadInterface),
 }
@@ -65,7 +60,6 @@ pub fn migration(
     match (&has[..], repeated.first()) {
         ([name], _) => Ok(Some(name.clone())),
         ([], Some(name)) => Err(UnclearMigration::Repeated(name.clone())),
-        ([], None) if drops_types(old, new)? => Err(UnclearMigration::Missing),
         ([], None) => Ok(None),
         _ => Err(UnclearMigration::Several(has)),
     }
@@ -75,33 +69,29 @@ pub fn migration(
 mod tests {
     use super::*;
 
-    fn module(types: &str, migrations: &[&str]) -> Vec<u8> {
+    fn module(migrations: &[&str]) -> Vec<u8> {
         let method = |name| serde_json::json!({ "name": name, "kind": "migration", "inputs": [], "output": "unit" });
         let interface = serde_json::json!({ "version": 1, "methods": Vec::from_iter(migrations.iter().map(method)) });
         let interface = interface.to_string();
-        let text = format!(
-            r#"(module (@custom "marrowgate.interface" {interface:?}) (@custom "marrowgate.types" "{types}"))"#
-        );
+        let text = format!(r#"(module (@custom "marrowgate.interface" {interface:?}))"#);
         wat::parse_str(text).unwrap()
     }
 
     #[test]
     fn only_the_one_new_migration_is_chosen_unasked() {
-        let old = module("AAAAAAAA", &["first"]);
-        let chosen =
-            |types, names| migration(PastMigrations::default(), &old, &module(types, names));
-        assert_eq!(chosen("BBBBBBBBAAAAAAAA", &[]).unwrap(), None);
-        assert_eq!(chosen("BBBBBBBB", &["first", "second"]).unwrap().unwrap(), "second");
-        assert!(matches!(chosen("AAAAAAAA", &["first"]), Err(UnclearMigration::Repeated(_))));
-        assert!(matches!(chosen("AAAAAAAA", &["a", "b"]), Err(UnclearMigration::Several(_))));
-        assert!(matches!(chosen("BBBBBBBB", &[]), Err(UnclearMigration::Missing)));
+        let old = module(&["first"]);
+        let chosen = |names| migration(PastMigrations::default(), &old, &module(names));
+        assert_eq!(chosen(&[]).unwrap(), None);
+        assert_eq!(chosen(&["first", "second"]).unwrap().unwrap(), "second");
+        assert!(matches!(chosen(&["first"]), Err(UnclearMigration::Repeated(_))));
+        assert!(matches!(chosen(&["a", "b"]), Err(UnclearMigration::Several(_))));
         let plain = wat::parse_str(r#"(module (func (export "migrate")))"#).unwrap();
         assert_eq!(migration(PastMigrations::default(), &old, &plain).unwrap().unwrap(), "migrate");
     }
 
     #[test]
     fn a_migration_of_replaced_code_is_not_chosen_again() {
-        let (with, without) = (module("AAAAAAAA", &["to_cents"]), module("AAAAAAAA", &[]));
+        let (with, without) = (module(&["to_cents"]), module(&[]));
         let mut past = PastMigrations::default();
         past.add(&with);
         assert!(matches!(migration(past, &without, &with), Err(UnclearMigration::Repeated(_))));

@@ -26,6 +26,11 @@ impl StoragePage {
         Self { height, entries: Vec::new(), next: None, last_key: Vec::new() }
     }
 
+    /// Whether it has no entry.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// Adds an entry. If the page is full, its key becomes `next` instead.
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         if self.entries.len() >= Self::FULL_BYTES {

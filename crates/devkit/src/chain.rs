@@ -2,7 +2,7 @@
 //!
 //! Being for tests, it panics when it is misused. A call that fails is an answer.
 
-use marrowgate_abi::{Interface, Method, migration};
+use marrowgate_abi::{Effect, Interface, Method, migration, unaccounted};
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Failure, Fault, Receipt};
 use marrowgate_types::{Action, Address, Amount, Call, Fuel, Hash, Params, Units};
@@ -125,7 +125,8 @@ impl Chain {
         self.sandbox.deploy_upgradable(deployer, code, reads)
     }
 
-    /// Replaces a contract's code, and runs the migration that the command would choose.
+    /// Replaces a contract's code, and runs the migration that the command would choose. Like the
+    /// command, it refuses to misread or leave behind a collection.
     #[track_caller]
     pub fn upgrade(
         &mut self,
@@ -134,11 +135,36 @@ impl Chain {
         code: &[u8],
         arguments: Value,
     ) -> Ended {
+        self.upgrade_accepting(sender, contract, code, arguments, &[])
+    }
+
+    /// The same, with the collections that the command would be given by `--accept`.
+    #[track_caller]
+    pub fn upgrade_accepting(
+        &mut self,
+        sender: Address,
+        contract: Address,
+        code: &[u8],
+        arguments: Value,
+        accepted: &[&str],
+    ) -> Ended {
         let old = sure(self.sandbox.state().code(contract)).expect("there is no such contract");
         let mut past = marrowgate_abi::PastMigrations::default();
         let replaced = |upgrade| sure(self.sandbox.state().replaced_code(contract, upgrade));
         (0..).map_while(replaced).for_each(|it| past.add(&it));
-        let method = sure(migration(past, &old, code)).unwrap_or_default();
+        let method = sure(migration(past, &old, code));
+        for found in sure(unaccounted(&old, code, method.as_deref())) {
+            let mut is_stored = true;
+            if let Effect::Inherits(prefix) = found.effect {
+                is_stored = false;
+                sure(self.sandbox.state().visit_storage(contract, &[prefix], &[], |_, _| {
+                    is_stored = true;
+                    false
+                }));
+            }
+            assert!(!is_stored || accepted.contains(&&*found.name), "{found}");
+        }
+        let method = method.unwrap_or_default();
         let input = match &*method {
             "" => Vec::new(),
             name => sure(sure(interface_of(code).method(name)).encode_input(&arguments)),

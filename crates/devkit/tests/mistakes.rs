@@ -9,15 +9,17 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// Builds a contract with these items and one method, in a project that sets no profile.
 fn built(project: &str, items: &str, body: &str) -> Result<Built, BuildError> {
+    let method = format!("#[call] fn run(n: u8) -> u8 {{ {body} }}");
+    built_from(project, &format!("{items}\n#[contract] mod methods {{ use super::*; {method} }}"))
+}
+
+fn built_from(project: &str, source: &str) -> Result<Built, BuildError> {
     let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(project);
     let manifest = format!(
         "[package]\nname = '{project}'\nedition = '2024'\n[lib]\ncrate-type = ['cdylib']\n\
          [dependencies]\nmarrowgate-sdk.path = '{ROOT}/crates/sdk'\n[workspace]\n"
     );
-    let source = format!(
-        "#![no_std]\nuse marrowgate_sdk::prelude::*;\n{items}\n\
-         #[contract] mod methods {{ use super::*; #[call] fn run(n: u8) -> u8 {{ {body} }} }}\n"
-    );
+    let source = format!("#![no_std]\nuse marrowgate_sdk::prelude::*;\n{source}\n");
     fs::create_dir_all(dir.join("src")).unwrap();
     fs::copy(format!("{ROOT}/Cargo.lock"), dir.join("Cargo.lock")).unwrap();
     fs::write(dir.join("Cargo.toml"), manifest).unwrap();
@@ -344,4 +346,56 @@ fn a_build_script_can_give_a_contract_a_larger_stack() {
     });
     assert!(usual.unwrap_err().contains("limit of 32 KiB"));
     assert_eq!(larger.unwrap(), 7);
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_methods_are_closed_to_other_contracts_unless_they_are_open() {
+    let shop = |option: &str, bid: &str| {
+        let methods = format!(
+            "#[call({bid})] fn bid() {{}}  #[call] fn settle() {{}}  #[view] fn look() {{}}
+             #[call] fn relay(to: Address, method: String) {{ Callee(to).call(&method, &()) }}
+             #[call] fn ask(to: Address) {{ Callee(to).view(\"look\", &()) }}"
+        );
+        built_from("open", &format!("#[contract({option})] mod m {{ use super::*; {methods} }}"))
+    };
+    assert!(shop("callable", "").is_err() && shop("", "open").is_err() && shop("", "").is_ok());
+    let (code, mut chain) = (shop("callable", "open").unwrap().code, Chain::new());
+    let user = chain.user(0);
+    let [to, router] = [(); 2].map(|()| chain.deploy(user, &code, &[]));
+    let mut relay = |it| chain.call(user, router, "relay", json!({ "to": to, "method": it }));
+    relay("bid").unwrap();
+    assert!(relay("settle").unwrap_err().contains("not open to other contracts"));
+    chain.call(user, router, "ask", json!({ "to": to })).unwrap();
+    chain.call(user, to, "settle", json!({})).unwrap();
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_migrations_account_for_the_old_collections_that_they_name() {
+    let version = |beside: &str, inside: &str| {
+        let source = format!("{beside}\n#[contract] mod m {{ use super::*; {inside} }}");
+        built_from("layouts", &source).unwrap().code
+    };
+    let first = version("const N: Value<u8> = Value::new(1);", "#[call] fn put() { N.set(&7) }");
+    let new = "const N: Value<u16> = Value::new(1);";
+    let old = "const OLD: ForeignValue<u8> = ForeignValue::new(1);";
+    let widen = "N.set(&OLD.at(Snapshot::at_start()).get().unwrap().into())";
+    let view = "#[view] fn n() -> Option<u16> { N.get() }";
+    for (beside, inside) in [
+        (format!("{new} {old}"), format!("#[migrate] fn widen() {{ {widen} }}")),
+        (new.into(), format!("{old} #[migrate] fn widen() {{ {widen} }}")),
+        (new.into(), format!("#[migrate] fn widen() {{ {old} {widen} }}")),
+        (format!("{new} {old} fn work() {{ {widen} }}"), "#[migrate] fn widen() { work() }".into()),
+    ] {
+        let mut chain = Chain::new();
+        let user = chain.user(0);
+        let contract = chain.deploy_upgradable(user, &first, &[]);
+        chain.call(user, contract, "put", json!({})).unwrap();
+        chain.upgrade(user, contract, &version(&beside, &(inside + view)), json!({})).unwrap();
+        assert_eq!(chain.view(contract, "n", json!({})), 7);
+    }
+    let stale = version(&format!("{new} {old}"), "#[migrate] fn other() {}");
+    let found = marrowgate_abi::unaccounted(&first, &stale, Some("other")).unwrap();
+    assert_eq!(found[0].to_string(), "N would be read as other types");
 }

@@ -10,7 +10,7 @@ use syn::{
     Result, ReturnType, Type, parse_quote,
 };
 
-use crate::{collection, data, symbol};
+use crate::{collection, data, migration, symbol};
 
 /// The cap that stands for a first run, however many units the chain gives one.
 const FIRST_RUN: u64 = 0;
@@ -19,6 +19,7 @@ pub(crate) fn expand(option: Option<Ident>, mut module: ItemMod) -> Result<Token
     if let Some(other) = option.as_ref().filter(|&option| option != "callable") {
         return Err(Error::new_spanned(other, "expected `callable`, or nothing"));
     }
+    let mut beside = collection::items_beside(&module);
     let Some((_, items)) = &mut module.content else {
         return Err(Error::new_spanned(module, "write the module's items here, in braces"));
     };
@@ -40,13 +41,14 @@ pub(crate) fn expand(option: Option<Ident>, mut module: ItemMod) -> Result<Token
             events.push(data::named(name, &data::shape_of(&parse_quote!(#name))));
         }
     }
-    items.extend(methods.iter().map(|method| Item::Verbatim(method.export())));
+    let mut records = collection::records(&mut beside);
+    for method in methods.iter().filter(|method| method.kind == "migration") {
+        records.extend(migration::record_reads(&method.name, items, &mut beside));
+    }
+    check_openness(option.as_ref(), &methods)?;
+    items.extend(methods.iter().map(|method| Item::Verbatim(method.export(option.is_some()))));
     items.extend(caps_section(&methods));
     if option.is_some() {
-        if let Some(long) = methods.iter().find(|method| method.is_marked_long) {
-            let why = "a callable contract never locks, so none of its methods can be `long`";
-            return Err(Error::new_spanned(&long.name, why));
-        }
         items.push(section("marrowgate.callable", &[1]));
     }
     collection::mark_all(items);
@@ -60,8 +62,27 @@ pub(crate) fn expand(option: Option<Ident>, mut module: ItemMod) -> Result<Token
             static SECTION: [u8; INTERFACE.json_len()] = INTERFACE.json();
         };
     });
-    let records = collection::records_beside(&module);
     Ok(quote!(#module #records))
+}
+
+/// Only a `callable` contract has open methods, and it has at least one, and no long one.
+fn check_openness(callable: Option<&Ident>, methods: &[Method]) -> Result<()> {
+    let open = methods.iter().find(|method| method.is_open);
+    let long = methods.iter().find(|method| method.is_marked_long);
+    let (place, why) = match (callable, open, long) {
+        (None, Some(open), _) => (
+            &open.name,
+            "only a contract that is marked `#[contract(callable)]` can have `open` methods",
+        ),
+        (Some(_), _, Some(long)) => {
+            (&long.name, "a callable contract never locks, so none of its methods can be `long`")
+        }
+        (Some(callable), None, _) => {
+            (callable, "write `#[call(open)]` on each method that other contracts may call")
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::new_spanned(place, why))
 }
 
 /// The section that tells the ledger how many units each capped method may use.
@@ -113,6 +134,8 @@ struct Method {
     /// The most units that anyone but the deployer may use in it.
     cap: Option<u64>,
     is_marked_long: bool,
+    /// Whether other contracts may call it.
+    is_open: bool,
     inputs: Vec<(Ident, Type)>,
     output: Type,
 }
@@ -136,6 +159,7 @@ impl Method {
             max_input: parse_quote!(usize::MAX),
             cap: None,
             is_marked_long: false,
+            is_open: false,
             inputs: signature.inputs.iter().map(argument).collect::<Result<_>>()?,
             output: match &signature.output {
                 ReturnType::Default => parse_quote!(()),
@@ -169,14 +193,17 @@ impl Method {
                     self.max_input = option.value()?.parse()?;
                 } else if option.path.is_ident("payable") {
                     payable = true;
+                } else if option.path.is_ident("open") {
+                    self.is_open = true;
                 } else if option.path.is_ident("long") {
                     (may_be_long, self.is_marked_long) = (true, true);
                 } else if option.path.is_ident("max_units") {
                     let units: NonZeroU64 = option.value()?.parse::<LitInt>()?.base10_parse()?;
                     self.cap = Some(units.get());
                 } else {
-                    return Err(option
-                        .error("expected `guard`, `long`, `max_input`, `max_units` or `payable`"));
+                    return Err(option.error(
+                        "expected `guard`, `long`, `max_input`, `max_units`, `open` or `payable`",
+                    ));
                 }
                 Ok(())
             })?;
@@ -188,8 +215,10 @@ impl Method {
         Ok(())
     }
 
-    fn export(&self) -> TokenStream {
+    fn export(&self, is_callable: bool) -> TokenStream {
         let Self { name, checks, max_input, .. } = self;
+        let is_closed = is_callable && self.kind == "call" && !self.is_open;
+        let closing = is_closed.then(|| quote!(::marrowgate_sdk::entry::refuse_contracts();));
         let text = symbol::of_method(&name.unraw().to_string());
         // Nested pairs encode as their parts in order, however many there are.
         let mut pattern = quote!(());
@@ -207,6 +236,7 @@ impl Method {
                 #[allow(dead_code)]
                 extern "C" fn __export() {
                     ::marrowgate_sdk::entry::begin();
+                    #closing
                     #checks
                     let #pattern = ::marrowgate_sdk::entry::read_input(#max_input);
                     ::marrowgate_sdk::entry::write_output(&#name(#(#arguments),*));

@@ -3,6 +3,7 @@
 mod collection;
 mod contract;
 mod data;
+mod migration;
 mod symbol;
 
 use proc_macro::TokenStream;
@@ -26,14 +27,15 @@ use syn::{Error, parse_macro_input};
 /// | `guard = path` | runs `path()` first, which fails the call if the caller is not welcome |
 /// | `max_input = N` | refuses an input of more than `N` bytes |
 /// | `payable` | accepts attached value, which is otherwise refused |
+/// | `open` | lets other contracts call it, if the contract is `callable` |
 /// | `long` | lets anyone start it as a long call, which locks the contract |
 /// | `max_units = N` | lets anyone but the deployer use at most `N` units in it |
 ///
 /// A method with no `guard`, `long` or `max_units` is capped at a first run for everyone but the
 /// deployer, so a stranger cannot lock the contract with it.
 ///
-/// `#[contract(callable)]` lets other contracts call this one. Nobody can then lock it but by an
-/// upgrade: every call is capped at a first run, the deployer's too.
+/// `#[contract(callable)]` lets other contracts call the `open` methods of this one. Nobody can then
+/// lock it: every call is capped at a first run, the deployer's too.
 #[proc_macro_attribute]
 pub fn contract(arguments: TokenStream, module: TokenStream) -> TokenStream {
     let option = parse_macro_input!(arguments as Option<syn::Ident>);

@@ -19,7 +19,7 @@ const MAX_OUTPUT_BYTES: usize = 4096;
 pub struct Callee(pub Address);
 
 impl Callee {
-    /// Runs a method of a contract that is marked `#[contract(callable)]`.
+    /// Runs a method that is marked `#[call(open)]`, in a contract that is marked `#[contract(callable)]`.
     pub fn call<R: BorshDeserialize>(self, method: &str, arguments: &impl BorshSerialize) -> R {
         self.invoke(method, arguments, Some(0))
     }

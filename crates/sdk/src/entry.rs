@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::interface::Describe;
 use crate::storage::{INITIALISED_KEY, OWN_STORE};
-use crate::{Amount, OrFail, context, host, require};
+use crate::{Amount, OrFail, context, host, is_contract, require};
 
 /// Most inputs and values are shorter, and are read with one host call and no allocation.
 pub(crate) const SHORT_BYTES: usize = 256;
@@ -40,6 +40,11 @@ pub fn require_first_init() {
     let is_first = host::storage_get(OWN_STORE, INITIALISED_KEY, &mut []).is_none();
     require!(is_first, "the contract is already initialised");
     host::storage_set(INITIALISED_KEY, &[]);
+}
+
+/// A call through another contract passes those that wait for this one, which a method must expect.
+pub fn refuse_contracts() {
+    require!(!is_contract(&context().caller), "this method is not open to other contracts");
 }
 
 pub fn refuse_value() {

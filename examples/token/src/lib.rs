@@ -27,17 +27,17 @@ mod methods {
     }
 
     /// The caller may be a contract, which then sends its own tokens.
-    #[call]
+    #[call(open)]
     fn send(to: Address, amount: u128) {
         shift(context().caller, to, amount);
     }
 
-    #[call]
+    #[call(open)]
     fn allow(spender: Address, amount: u128) {
         ALLOWANCES.insert(&(context().caller, spender), &amount);
     }
 
-    #[call]
+    #[call(open)]
     fn send_from(from: Address, to: Address, amount: u128) {
         let key = (from, context().caller);
         let left = ALLOWANCES.get(&key).unwrap_or(0).checked_sub(amount);

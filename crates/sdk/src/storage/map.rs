@@ -93,6 +93,11 @@ impl<K: Describe, V: Describe> ForeignMap<K, V> {
         Self { prefix, fingerprint: Fingerprint::of_map::<K, V>(prefix), types: PhantomData }
     }
 
+    #[doc(hidden)]
+    pub const fn record(&self) -> Record {
+        Record { tag: Tag::NONE, prefix: self.prefix, fingerprint: self.fingerprint }
+    }
+
     /// The map in that contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> MapReader<K, V> {
         self.fingerprint.check(snapshot.store, self.prefix);

@@ -11,7 +11,11 @@
 //! A tag is eight bytes: a hash of the place in three, the prefix, and `TAG_MARK`. A record is the
 //! tag or eight zeros, the prefix, and the constant's path, which a line feed ends.
 //!
-//! With `--cfg marrowgate_checked` a module has neither, and no list of types. That saves a few bytes
+//! The section `marrowgate.layout` stays in the module, so that an upgrade can be checked. For each
+//! collection it has the fingerprint, the prefix and the path, which a line feed ends. For each one that a
+//! migration reads it has the same, with `<` and the migration's name in place of the path.
+//!
+//! With `--cfg marrowgate_checked` a module has none of these, and no list of types. That saves a few bytes
 //! and instructions, for a project that checks another build of the same source with the devkit.
 
 use core::hint::black_box;
@@ -66,11 +70,17 @@ impl Record {
     }
 
     pub const fn bytes<const LEN: usize>(&self, path: &str) -> [u8; LEN] {
+        self.line(if let Some(&tag) = self.tag.0.first() { tag } else { 0 }, path)
+    }
+
+    pub const fn layout<const LEN: usize>(&self, path: &str) -> [u8; LEN] {
+        self.line(self.fingerprint.0, path)
+    }
+
+    const fn line<const LEN: usize>(&self, number: u64, path: &str) -> [u8; LEN] {
         let mut bytes = [0; LEN];
-        let (tag, rest) = bytes.split_at_mut(size_of::<u64>());
-        if let Some(own) = self.tag.0.first() {
-            tag.copy_from_slice(&own.to_le_bytes());
-        }
+        let (head, rest) = bytes.split_at_mut(size_of::<u64>());
+        head.copy_from_slice(&number.to_le_bytes());
         rest[0] = self.prefix;
         rest.split_at_mut(1).1.copy_from_slice(path.as_bytes());
         bytes
@@ -95,6 +105,16 @@ macro_rules! __record {
             static __TYPE: [u8; 8] = [0; 8];
         };
     };
+    ($name:ident read by $migration:literal) => {
+        $crate::__record!($name in layout as concat!("<", $migration, "\n"));
+    };
+    ($name:ident in layout as $path:expr) => {
+        const _: () = {
+            #[unsafe(link_section = "marrowgate.layout")]
+            static __LAYOUT: [u8; $crate::storage::record::Record::len($path)] =
+                $name.record().layout($path);
+        };
+    };
     ($name:ident) => {
         const _: () = {
             const __PATH: &str = concat!(module_path!(), "::", stringify!($name), "\n");
@@ -103,6 +123,7 @@ macro_rules! __record {
                 $name.record().bytes(__PATH);
             #[unsafe(link_section = "marrowgate.types")]
             static __TYPE: [u8; 8] = $name.record().fingerprint();
+            $crate::__record!($name in layout as __PATH);
             // The linker leaves out the parts of a library from which nothing is exported or called.
             #[unsafe(export_name = concat!(
                 "marrowgate.collection ", module_path!(), "::", stringify!($name), " ", line!()
@@ -116,5 +137,5 @@ macro_rules! __record {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __record {
-    ($($name:ident)?) => {};
+    ($($anything:tt)*) => {};
 }

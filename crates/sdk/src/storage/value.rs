@@ -88,6 +88,11 @@ impl<V: Describe> ForeignValue<V> {
         Self { key: [prefix], fingerprint: Fingerprint::of_value::<V>(prefix), ty: PhantomData }
     }
 
+    #[doc(hidden)]
+    pub const fn record(&self) -> Record {
+        Record { tag: Tag::NONE, prefix: self.key[0], fingerprint: self.fingerprint }
+    }
+
     /// The value in that contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> ValueReader<V> {
         self.fingerprint.check(snapshot.store, self.key[0]);

@@ -26,7 +26,7 @@ def build(name: str, option: str, items: str) -> Path:
     return Path(shutil.copy(project / "sale.wasm", WORK / f"{name}.wasm"))
 
 
-TAKE = "#[call] fn take() {}"
+TAKE = "#[call(open)] fn take() {}"
 MIGRATE = "#[migrate] fn slow() { for it in 0..30_000_000u32 { core::hint::black_box(it); } }"
 AUCTION = """const END: Value<u64> = Value::new(1);
   const BEST: Value<u32> = Value::new(2);

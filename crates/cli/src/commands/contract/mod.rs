@@ -3,6 +3,7 @@
 pub(super) mod authority;
 mod events;
 mod project;
+mod storage;
 mod upgrade;
 
 use std::path::{Path, PathBuf};

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use super::authority::send_approval;
-use super::{parse_arguments, read_module};
+use super::{parse_arguments, read_module, storage};
 use crate::Global;
 use crate::send::{CallArgs, Session, WaitArgs};
 use crate::show;
@@ -40,6 +40,10 @@ pub(super) struct Upgrade {
     /// Run no migration, whatever the module has
     #[arg(long, conflicts_with_all = ["migration", "arguments", "input"])]
     no_migration: bool,
+    /// Go on although this collection is renamed, retyped or dropped, and the migration is not seen to
+    /// read it. Give it once for each collection
+    #[arg(long, value_name = "COLLECTION")]
+    accept: Vec<String>,
     /// Take back your approval of an upgrade that has not begun
     #[arg(long, conflicts_with = "file")]
     withdraw: bool,
@@ -80,6 +84,7 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
         check_board_can_take_over(&info, me, declares_board(&old)?)?;
     }
     let call = args.migration(&latest, &old, &code).await?;
+    storage::check(&latest, &call, (&old, &code), &args.accept).await?;
     if !call.method.is_empty() {
         eprintln!("the upgrade runs the migration {:?}", call.method);
     }
