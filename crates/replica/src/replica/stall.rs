@@ -10,7 +10,7 @@ use marrowgate_types::{BlockRef, Certificate};
 
 use super::Replica;
 use crate::past::Past;
-use crate::{Message, Peer, Place};
+use crate::{Hindrance, Message, Peer, Place};
 
 /// Whether `theirs` can be a descendant of `ours`. Along one chain, heights and rounds rise together.
 pub(super) fn is_later(theirs: BlockRef, ours: BlockRef) -> bool {
@@ -24,6 +24,13 @@ impl Replica {
         self.role.producer().is_some_and(|it| it.is_surely_stalled(params, uptime_ms))
     }
 
+    /// Whether this producer is alone, or hears so many blank ones that only a restart can help.
+    fn has_no_sound_majority(&self) -> bool {
+        let hindrance = self.role.producer().and_then(|it| it.consensus.hindrance());
+        matches!(hindrance, Some(Hindrance::TooManyRestored { .. }))
+            || self.port.committees.latest().size() == 1
+    }
+
     fn has_follower_ahead(&self) -> bool {
         let own = self.chain.confirmed().block.height;
         let mut links = self.peers.links.iter();
@@ -34,7 +41,7 @@ impl Replica {
         self.is_stalled()
             && match self.past {
                 Past::Single => self.has_old_disk() || self.has_follower_ahead(),
-                Past::Unknown => self.has_old_disk(),
+                Past::Unknown => self.has_old_disk() && self.has_no_sound_majority(),
                 Past::GoneBack => false,
             }
     }
