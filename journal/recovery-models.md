@@ -29,7 +29,7 @@ The design had passed a search of 13.8 million states with no Byzantine producer
 The first was a wrong guess of the model's own. It compared a base and a lock by round, because two sound cards can be locked on sibling blocks, and only a later round frees
 a soft lock. That is right for soft locks and wrong for hard ones. The search said so on its first run.
 
-Each of 22 weakened rules gives its violation, and the tests demand that. LARGE
+Each of 22 weakened rules gives its violation, and the tests demand that.
 
 ## Stories on the old design
 
@@ -51,7 +51,15 @@ The first attempt failed 70 of 300 seeds for a reason that was no bug. It waited
 
 ## Stories on timelines
 
-FOUND
+The first 1,120 stories showed no fork, no stray block, no false claim and no stuck majority. These were the product's faults, all found before it was released.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| **One card gave two votes, and final blocks were replaced.** A producer whose mark was gone made a card, and its home was saved in a snapshot. It joined, made blocks, was rolled back, had its mark deleted as the runbook says, and joined the same file again. The card had noted "no mark", and that was true once more | seed 5,003,414, one of about 2,500 | Every card gets a mark |
+| After a join, a producer was ready before it held the base, and so served less than clients had seen | 6 of 1,000 seeds, such as 5,000,233 | It waits for the base |
+| In a halt, 20 followers asked for a place 222 times in 10 s, where the bound is 200 | two tests that were not changed | Only a follower that is ahead keeps its link |
+
+The model could not have found the first. There a lost disk loses its cards by definition, and how a card dies is just what the code had wrong.
 
 Several failures were the checkers' own, and two of them changed the runbook's first step.
 
@@ -59,9 +67,14 @@ Several failures were the checkers' own, and two of them changed the runbook's f
 | --- | --- |
 | every node's height comes to agree in a halt | A follower that is behind catches up only once blocks are made. Only the producers must reach the highest block |
 | the final heights agree | A follower may know that a block is final while a bare majority has only confirmed it. The confirmed heights count |
+| a producer always takes a follower's later blocks | It takes no state that would skip blocks which nobody could fetch later, and says so. The operators then restore the follower's data into it |
 | the base is a block that some node has shown | It may be only prepared. A timeline now inherits its past once a node has shown the base |
 | both ends of a link are on one timeline | One end may have joined while a partition hid that the link had broken |
 
 In the first 120 stories only 4 set any data aside, since whoever held the last blocks usually took part. A third of the large disasters now also cut off all who are spared.
 
-PLANTED
+## Planted bugs
+
+`crates/sim/plant.sh` has 15 for these rules. The stories catch nine, each within the first 60 seeds. They missed two more in some hundreds of seeds: an ignored bucket, and a lossless
+restart that opens too early. The first needs a lone producer that is rolled back with its mark. The second needs five producers, a site that comes back, and a signer that goes on with it.
+Directed tests catch those two and four others, so the script runs such a test where seeds would take too long.
