@@ -185,7 +185,7 @@ seen! {
     KeptMark: "slip: mark rolled back too, behind its bucket",
     StartAfterCard: "slip: node started between its card and its join",
     RivalFile: "slip: second file assembled from the same cards",
-    ReusedFile: "slip: file of another timeline joined",
+    ReusedFile: "slip: file of another timeline used",
     PulledPlug: "slip: power cut in a card or a join",
     RestartAfterWipe: "wipe that stopped the chain until a restart",
     SleptThroughTwo: "node slept through two changes",

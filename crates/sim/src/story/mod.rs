@@ -44,7 +44,7 @@ enum Slip {
     StartsAfterCard,
     /// A second file is made from the same cards, and some nodes join that.
     AssemblesTwice,
-    /// A node joins an earlier or a rival restart.
+    /// A node is given the file of an earlier or a rival timeline.
     ReusesFile,
     /// The power fails in a card or a join, which is then run again.
     PullsThePlug,

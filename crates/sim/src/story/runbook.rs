@@ -18,10 +18,18 @@ const PATIENT_SLOTS: u64 = 16;
 impl Story {
     /// Gives a machine a new home with its key, the genesis and the pin, and restores the newest backup.
     pub(super) fn rebuild_home(&mut self, at: usize) -> Checked {
-        let (backups, cluster) = (self.backups(), &mut self.run.cluster);
+        let (mut backups, mut timeline) = (self.backups(), self.run.cluster.audit.standing());
+        if timeline > 0 && self.slips(Slip::ReusesFile) {
+            timeline = self.random.random_range(0..timeline);
+            backups.retain(|it| it.timeline == timeline);
+            self.absent.push(at);
+            self.run.cluster.nodes[at].is_off = false;
+        }
+        self.needs_join.remove(&at);
+        let cluster = &mut self.run.cluster;
         cluster.replace_disk(at, MemDisk::new());
-        cluster.pin(at, &cluster.standing().clone());
-        let of_standing = backups.iter().filter(|it| it.timeline == cluster.audit.standing());
+        cluster.pin(at, &cluster.lineages[timeline].clone());
+        let of_standing = backups.iter().filter(|it| it.timeline == timeline);
         let newest = of_standing.max_by_key(|it| it.block.height);
         let backup = match self.slips(Slip::RestoresOldBackup) {
             true => backups.choose(&mut self.random),
@@ -163,19 +171,23 @@ impl Story {
         let running = self.running();
         let last = Self::last_final_of(&self.run.cluster, &running);
         let Some(last) = last.filter(|_| !self.slips(Slip::Hurries)) else { return Ok(None) };
-        let committees = self.run.cluster.audit.committees_after(last);
-        // A follower that is behind catches up only once blocks are made again.
-        let leavers = self.run.cluster.standing().restart().map(|it| it.leavers.clone());
-        let stays = |id| {
-            committees.iter().all(|it| it.has(id))
-                && leavers.as_ref().is_none_or(|it| !it.contains(&id))
+        // A follower that is behind catches up only once blocks are made again, so nobody waits for one.
+        let cluster = &self.run.cluster;
+        let committees = cluster.audit.committees_after(last);
+        let is_inherited =
+            cluster.standing().restart().is_some_and(|it| last.height <= it.base.height);
+        let has_seat = |&at: &usize| match is_inherited {
+            true => {
+                cluster.nodes[at].replica.as_ref().is_some_and(|it| it.view().producer.is_some())
+            }
+            false => committees.iter().all(|it| it.has(ProducerId(at as u16))),
         };
-        let producers = || running.iter().filter(|&&at| stays(ProducerId(at as u16)));
+        let producers: Vec<_> = running.iter().copied().filter(has_seat).collect();
         let has_it = |cluster: &Cluster, at: usize| {
             let replica = cluster.nodes[at].replica.as_ref();
             replica.is_some_and(|it| it.view().confirmed.block.height >= last.height)
         };
-        let agree = |cluster: &Cluster| producers().all(|&at| has_it(cluster, at));
+        let agree = |cluster: &Cluster| producers.iter().all(|&at| has_it(cluster, at));
         self.run.pass_until(self.patience_ms(), agree)?;
         // The runbook has a follower that stays ahead saved, and restored into a producer. A producer must say
         // that it needs this, unless 0.5.0 may have run the chain: a sound one then takes no follower's blocks.
@@ -184,8 +196,8 @@ impl Story {
         let is_asked =
             cluster.views().any(|it| matches!(it.hindrance, Some(Hindrance::LaterBlock { .. })));
         if (is_doubted || is_asked)
-            && producers().all(|&at| !has_it(cluster, at))
-            && let Some(&at) = producers().next()
+            && producers.iter().all(|&at| !has_it(cluster, at))
+            && let Some(&at) = producers.first()
             && let Some(&ahead) = running.iter().find(|&&it| has_it(cluster, it))
         {
             let backup = cluster.nodes[ahead].disk.snapshot();
@@ -200,7 +212,7 @@ impl Story {
             self.switch_on(at)?;
         }
         self.run.await_that("the heights agree", |run| agree(&run.cluster))?;
-        Ok(producers().next().map(|_| last))
+        Ok(producers.first().map(|_| last))
     }
 
     /// One restart must do, unless the operators slip in it. They then make another by the book.
