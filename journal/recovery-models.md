@@ -51,7 +51,7 @@ The first attempt failed 70 of 300 seeds for a reason that was no bug. It waited
 
 ## Stories on timelines
 
-The first 1,120 stories showed no fork, no stray block, no false claim and no stuck majority. These were the product's faults, all found before it was released.
+A seed's run changes with the code, so the numbers here name runs of that day. The first 1,120 stories showed no fork, no stray block, no false claim and no stuck majority. These were the product's faults, all found before it was released.
 
 | Fault | Found by | Fix |
 | --- | --- | --- |
@@ -59,7 +59,7 @@ The first 1,120 stories showed no fork, no stray block, no false claim and no st
 | After a join, a producer was ready before it held the base, and so served less than clients had seen | 6 of 1,000 seeds, such as 5,000,233 | It waits for the base |
 | In a halt, 20 followers asked for a place 222 times in 10 s, where the bound is 200 | two tests that were not changed | Only a follower that is ahead keeps its link |
 
-The model could not have found the first. There a lost disk loses its cards by definition, and how a card dies is just what the code had wrong.
+The first two now have directed tests. The model could not have found the first. There a lost disk loses its cards by definition, and how a card dies is just what the code had wrong.
 
 Several failures were the checkers' own, and two of them changed the runbook's first step.
 
@@ -75,6 +75,6 @@ In the first 120 stories only 4 set any data aside, since whoever held the last 
 
 ## Planted bugs
 
-`crates/sim/plant.sh` has 15 for these rules. The stories catch nine, each within the first 60 seeds. They missed two more in some hundreds of seeds: an ignored bucket, and a lossless
+`crates/sim/plant.sh` has 17 for these rules. The stories catch nine, each within the first 120 seeds. They missed two more in some hundreds of seeds: an ignored bucket, and a lossless
 restart that opens too early. The first needs a lone producer that is rolled back with its mark. The second needs five producers, a site that comes back, and a signer that goes on with it.
-Directed tests catch those two and four others, so the script runs such a test where seeds would take too long.
+Directed tests catch those two and six others, so the script runs such a test where seeds would take too long.

@@ -103,4 +103,7 @@ direct unopened-timeline-vouches cannot_vouch_for_the_one_before replica/src/res
 direct unmet-rival are_asked_about_the_timeline replica/src/restart/assemble.rs 's/if met.is_empty() && /if /'
 direct restore-past-the-base is_restored_only_up_to_the_base archive/src/backup/source.rs \
     's/if last == self.last_known() {/if true {/'
+direct unmarked-card a_card_gives_one_vote store/src/trust/card.rs 's/if !votes.marks.has_outside {/if false {/'
+direct ready-before-the-base is_not_ready_until_it_has_that replica/src/freshness/readiness.rs \
+    '/&& reached(confirmed, around.base)/d'
 exit $missed

@@ -78,7 +78,7 @@ impl Run {
     }
 
     /// Spoils a byte under a node, which is restarted in half the cases and otherwise left to meet it.
-    fn damage(&mut self, at: usize, may_forget: bool) -> Option<usize> {
+    pub(crate) fn damage(&mut self, at: usize, may_forget: bool) -> Option<usize> {
         // Damage to the last vote looks like a torn write, and so makes an old disk.
         let (size, name) = self.choose_file(at, may_forget)?;
         let cluster = &mut self.cluster;

@@ -48,6 +48,8 @@ enum Disaster {
 enum Loss {
     Home,
     Marks,
+    /// A few bytes of its data are spoilt.
+    Damage,
     HomeAndMarks,
     /// The home's volume goes back to a snapshot.
     Rollback,
@@ -177,9 +179,20 @@ impl Story {
     }
 
     fn draw_loss(&mut self) -> Loss {
-        use Loss::{Copy, DataRollback, Home, HomeAndMarks, MachineRollback, Marks, Rollback};
-        let losses =
-            [Home, Home, HomeAndMarks, Marks, Rollback, DataRollback, MachineRollback, Copy];
+        use Loss::{
+            Copy, Damage, DataRollback, Home, HomeAndMarks, MachineRollback, Marks, Rollback,
+        };
+        let losses = [
+            Home,
+            Home,
+            HomeAndMarks,
+            Marks,
+            Rollback,
+            DataRollback,
+            MachineRollback,
+            Copy,
+            Damage,
+        ];
         match self.is_prone_to(Slip::KeepsMark) && self.random.random() {
             true => MachineRollback,
             false => pick(&mut self.random, &losses),
@@ -216,6 +229,10 @@ impl Story {
         self.has_lost_data |= loss != Loss::Marks;
         let (data, timeline, seen) = match loss {
             Loss::Marks => return Ok(()),
+            Loss::Damage => {
+                (0..self.random.random_range(1..=4)).for_each(|_| _ = self.run.damage(at, false));
+                return Ok(());
+            }
             Loss::Home | Loss::HomeAndMarks => return self.rebuild_home(at),
             Loss::Rollback => (earlier.data.snapshot(), earlier.timeline, Seen::RolledBackHome),
             Loss::DataRollback => (earlier.data.snapshot(), now.timeline, Seen::RolledBackData),

@@ -85,6 +85,20 @@ fn a_timeline_that_has_made_no_block_cannot_vouch_for_the_one_before() {
 }
 
 #[test]
+fn a_producer_that_lacks_the_base_is_not_ready_until_it_has_that() {
+    let mut net = net(4, 0);
+    net.mid_slot();
+    net.kill(3);
+    net.run_slots(2);
+    let base = net.restart(&[0, 1, 2, 3], false).unwrap().base.height.0;
+    net.nodes[3].job_ms = 50;
+    (0..4).for_each(|at| net.start(at));
+    assert!(net.confirmed_height(3) < base);
+    assert!(net.run_until(60_000, |it| it.view(3).ready).unwrap());
+    assert!(net.confirmed_height(3) >= base);
+}
+
+#[test]
 fn cards_bind_nobody() {
     let mut net = net(5, 0);
     let (cards, wrong) = (cards(&mut net, 0..3), without(&net, &[3, 4]));
