@@ -1,8 +1,9 @@
 //! Restarts: what each step refuses, and nodes of a lost branch beside the timeline that stands.
 
+use marrowgate_consensus::Message::Proposal;
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::Hindrance;
 use marrowgate_replica::restart::{Card, Choices, RestartError};
+use marrowgate_replica::{Hindrance, Message};
 use marrowgate_sim::Seen;
 use marrowgate_types::{Address, Change, Lineage};
 
@@ -88,14 +89,20 @@ fn a_timeline_that_has_made_no_block_cannot_vouch_for_the_one_before() {
 fn a_producer_that_lacks_the_base_is_not_ready_until_it_has_that() {
     let mut net = net(4, 0);
     net.mid_slot();
-    net.kill(3);
-    net.run_slots(2);
+    net.kill(0);
+    let held = net.final_height(1);
+    net.until("one more block", 10_000, |net| net.final_height(1) > held);
     let base = net.restart(&[0, 1, 2, 3], false).unwrap().base.height.0;
-    net.nodes[3].job_ms = 50;
+    // No block of the new timeline shows it that it is behind, and it gets none of the old.
+    net.tamper = Some(Box::new(|_, _, message| match message {
+        Message::Reply { .. } | Message::Abridged(_) | Message::Consensus(Proposal(_)) => None,
+        _ => Some(message),
+    }));
     (0..4).for_each(|at| net.start(at));
-    assert!(net.confirmed_height(3) < base);
-    assert!(net.run_until(60_000, |it| it.view(3).ready).unwrap());
-    assert!(net.confirmed_height(3) >= base);
+    net.run_slots(10);
+    assert_eq!((net.confirmed_height(0), net.view(0).ready), (base - 1, false));
+    net.tamper = None;
+    net.pay_when_ready(0);
 }
 
 #[test]
