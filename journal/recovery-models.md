@@ -29,7 +29,8 @@ The design had passed a search of 13.8 million states with no Byzantine producer
 The first was a wrong guess of the model's own. It compared a base and a lock by round, because two sound cards can be locked on sibling blocks, and only a later round frees
 a soft lock. That is right for soft locks and wrong for hard ones. The search said so on its first run.
 
-Each of 22 weakened rules gives its violation, and the tests demand that.
+Each of 22 weakened rules gives its violation, and the tests demand that. The larger searches found nothing else in 60 million states. The largest had 21.6 million, for four machines,
+four blocks, two changes and a restart. Those with a Byzantine producer lose no disk, since beside one a lost disk counts as a second.
 
 ## Stories on the old design
 
