@@ -61,7 +61,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
 | [one-record-date](one-record-date.md) | How does a proposal keep one record date, and which approvals does a cancel end? |
 | [approvals-and-terms](approvals-and-terms.md) | How are the ledger's approvals tied to one board, and how was room made in the fund? |
-| [dated-approvals](dated-approvals.md) | How does a late copy of an approval fail? |
+| [dated-approvals](dated-approvals.md) | How did a late copy of an approval fail under rules 5? |
+| [turns-and-versions](turns-and-versions.md) | What must an order name, so that no late copy lands? |
 | [late-words](late-words.md) | What one rule covers approvals, upgrades and invitations that come late? |
 | [calls-with-context](calls-with-context.md) | Why does an approval or a vote say what its signer had seen? |
 | [record-dates](record-dates.md) | How does a pending dividend survive changes of the register? |

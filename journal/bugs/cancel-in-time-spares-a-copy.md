@@ -11,6 +11,6 @@ waits behind a long call when she cancels it.
 
 **Cause.** engine/transactions.rs apply: a cancel that wins before a block holds its target only uses up the nonce, and the loser never reaches overtaken(), so nothing is noted.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 6 an order [names its turn and its version](../turns-and-versions.md). The cancel of an unused nonce raises its sender's turn.
 
-**Test.** [`contracts/cancel_in_time_spares_a_copy`](../../tests/regression/cases/contracts/cancel_in_time_spares_a_copy.py), which is expected to fail.
+**Test.** [`contracts/cancel_in_time_spares_a_copy`](../../tests/regression/cases/contracts/cancel_in_time_spares_a_copy.py).

@@ -10,6 +10,6 @@ With --control the copy arrives after the cancel.
 
 **Cause.** engine/upgrades.rs judge_upgrade does not look at the cancel's mark in `sent` when a waiting upgrade begins. Doing so would also end a correction that waits behind the cancelled one, unless the mark kept the cancelled digest.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 6 an order [names its turn and its version](../turns-and-versions.md). Two copies name one turn, and a waiting upgrade needs its sender's approval, which the cancel ends.
 
-**Test.** [`contracts/cancel_spares_a_waiting_copy`](../../tests/regression/cases/contracts/cancel_spares_a_waiting_copy.py), which is expected to fail.
+**Test.** [`contracts/cancel_spares_a_waiting_copy`](../../tests/regression/cases/contracts/cancel_spares_a_waiting_copy.py).

@@ -10,6 +10,6 @@ waits for the cancel.
 
 **Cause.** engine/approvals.rs take_back_sent dates the cancel by its block, while the correction is dated by the last confirmed block.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 6 an order [names its turn and its version](../turns-and-versions.md). The cancel of a waiting upgrade bears only on that upgrade's digest.
 
-**Test.** [`contracts/correction_after_a_cancel_is_refused`](../../tests/regression/cases/contracts/correction_after_a_cancel_is_refused.py), which is expected to fail.
+**Test.** [`contracts/correction_after_a_cancel_is_refused`](../../tests/regression/cases/contracts/correction_after_a_cancel_is_refused.py).

@@ -6,6 +6,6 @@
 
 **Cause.** An allowance is dated by its proposal, and an approval of a motion has no date of its own.
 
-**Open.** Dating an allowance by when it is carried out would end this. But then a late approval of a mistake would make the open proposal of its correction lapse. Revoking the mistaken approval ends its copies.
+**Fix.** Under rules 6 an order [names its turn and its version](../turns-and-versions.md). The correction raises both, so the held approval fails.
 
-**Test.** [`contracts/late_allowance_beats_an_older_proposal`](../../tests/regression/cases/contracts/late_allowance_beats_an_older_proposal.py), which is expected to fail.
+**Test.** [`contracts/late_allowance_beats_an_older_proposal`](../../tests/regression/cases/contracts/late_allowance_beats_an_older_proposal.py).

@@ -349,7 +349,29 @@ export type Action =
   | { type: "unreserve"; contract: Address }
   | { type: "set_authority"; contract: Address; authority: Address | null };
 
-export interface Body {
+/** What the signer of an order had seen. It counts only while all three still hold. */
+export interface Basis {
+  turn: number;
+  term: Whole;
+  version: number;
+}
+
+/** What to sign with an order, so that it cannot count late. */
+export interface OrderTerms {
+  height: number;
+  basis: Basis | null;
+  expires: Whole | null;
+}
+
+/** A transaction fails unless these hold in the block that first holds it. They need rules 6. */
+export interface Conditions {
+  /** Every upgrade, stop and approval needs one. */
+  basis?: Basis;
+  /** The highest unit price that it pays. */
+  max_price?: Amount;
+}
+
+export interface Body extends Conditions {
   chain: Hex;
   sender: Address;
   nonce: Whole;

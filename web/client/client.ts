@@ -10,9 +10,10 @@ import { chainId } from "./genesis.ts";
 import type { SigningKey } from "./key.ts";
 import { Nodes } from "./nodes.ts";
 import { type VerifiedBalance, verifyBalance } from "./proof.ts";
-import { randomWord, Signer } from "./transaction.ts";
+import { orderedIn, randomWord, Signer } from "./transaction.ts";
 import { pause, Transport } from "./transport.ts";
 
+const APPROVAL_MS = 30 * 86_400_000;
 const PATIENCE_MS = 30_000;
 const CHAIN_RETRY_MS = 100;
 
@@ -239,6 +240,25 @@ export class Client {
         (error) => error instanceof Refused && error.code === "history_unavailable",
       );
     return new Signer(chain, key, isUsed ? randomWord() : first, true).forAccount(account);
+  }
+
+  /**
+   * Signs any action. An upgrade, a stop or an approval names what the confirmed state has now, so
+   * wait until a block holds it before you sign another about the same subject.
+   */
+  async sign(signer: Signer<SigningKey>, action: api.Action): Promise<api.Transaction> {
+    const contract = orderedIn(action);
+    if (!contract) return signer.signAsync(action);
+    const request = { query: { at: "confirmed" }, body: { sender: signer.address, action } };
+    const terms = await unlessNotFound(this.#http.request<api.OrderTerms>("/v1/basis", request));
+    if (terms)
+      return signer.signAsync(action, terms.expires, terms.basis ? { basis: terms.basis } : {});
+    // A node of 0.5.0 lacks the route, and its chain dates an order by its expiry or its motion's.
+    if (action.type === "guard") return signer.signAsync(action);
+    return signer.signAsync(
+      action,
+      (await this.at("confirmed").guardian(contract)).time + APPROVAL_MS,
+    );
   }
 
   /** Gives the transaction's id once a node has it on disk. */

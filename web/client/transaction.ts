@@ -9,6 +9,7 @@ import type {
   Body,
   Call,
   ChainInfo,
+  Conditions,
   Hex,
   Transaction,
   Upgrade,
@@ -105,20 +106,45 @@ function encodeAction(action: Action): borsh.Bytes {
 
 /** The borsh form of a transaction, without the signature that follows it. */
 export function encodeBody(body: Body): borsh.Bytes {
-  const expiry = body.expires == null ? [] : [borsh.integer("u64", body.expires)];
+  const { expires, key, basis, max_price } = body;
+  const optional = [
+    expires != null && borsh.integer("u64", expires),
+    key && addressBytes(key),
+    basis &&
+      concatBytes(
+        borsh.integer("u32", basis.turn),
+        borsh.integer("u64", basis.term),
+        borsh.integer("u32", basis.version),
+      ),
+    max_price != null && borsh.integer("u64", max_price),
+  ];
   return concatBytes(
     borsh.fromHex(body.chain, 16),
     addressBytes(body.sender),
     borsh.integer("u64", body.nonce),
-    Uint8Array.of((expiry.length > 0 ? 1 : 0) | (body.key ? 2 : 0)),
-    ...expiry,
-    ...(body.key ? [addressBytes(body.key)] : []),
+    Uint8Array.of(optional.reduce((form, field, bit) => (field ? form | (1 << bit) : form), 0)),
+    ...optional.flatMap((field) => (field ? [field] : [])),
     encodeAction(body.action),
   );
 }
 
 export function transactionId(body: Body): Hex {
   return bytesToHex(borsh.digest("txid", encodeBody(body)));
+}
+
+/** The contract whose authority decides, if the action is an order: an upgrade, a stop or an approval. */
+export function orderedIn(action: Action): Address | null {
+  switch (action.type) {
+    case "upgrade":
+    case "stop":
+      return action.contract;
+    case "approve_upgrade":
+      return action.digest === null ? null : action.contract;
+    case "guard":
+      return action.approval === null ? null : action.motion.guardian;
+    default:
+      return null;
+  }
 }
 
 function pays(action: Action): boolean {
@@ -231,23 +257,33 @@ export class Signer<K extends SigningKey = Key> {
   }
 
   /** `expires` is the latest time, in milliseconds since 1970, at which a block may first hold it. */
-  sign(this: Signer<Key>, action: Action, expires: Whole | bigint | null = null): Transaction {
-    return signBody(this.#body(action, expires), this.#key);
+  sign(
+    this: Signer<Key>,
+    action: Action,
+    expires: Whole | bigint | null = null,
+    conditions: Conditions = {},
+  ): Transaction {
+    return signBody(this.#body(action, expires, conditions), this.#key);
   }
 
   /** The same with any kind of key. */
-  async signAsync(action: Action, expires: Whole | bigint | null = null): Promise<Transaction> {
-    const body = this.#body(action, expires);
+  async signAsync(
+    action: Action,
+    expires: Whole | bigint | null = null,
+    conditions: Conditions = {},
+  ): Promise<Transaction> {
+    const body = this.#body(action, expires, conditions);
     return { ...body, signature: await this.#key.sign(message(body)) };
   }
 
-  #body(action: Action, expires: Whole | bigint | null): Body {
+  #body(action: Action, expires: Whole | bigint | null, conditions: Conditions): Body {
     return {
       chain: this.#chain,
       sender: this.address,
       nonce: whole(this.#nonce++),
       expires: expires !== null ? whole(expires) : pays(action) ? this.#salt : null,
       ...(this.#account ? { key: this.#key.address } : {}),
+      ...copy(conditions),
       action: copy(action),
     };
   }

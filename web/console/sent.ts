@@ -119,7 +119,7 @@ export async function signAndSend(
   if (action.type !== "keys" && (await isFrozen(from))) throw new Error("your account is frozen");
   const key = given.key ?? (await signingKeyOf(from));
   if (!key) throw new Error("the key is no longer open");
-  const transaction = await new Signer(chain, key, given.nonce).forAccount(from).signAsync(action);
+  const transaction = await node.sign(new Signer(chain, key, given.nonce).forAccount(from), action);
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];
   rewrite((all) => [...all, { ...about, id, from, nonce: String(transaction.nonce) }]);

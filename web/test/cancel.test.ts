@@ -164,7 +164,7 @@ test("a call is topped up and then stopped by its contract's authority, and each
     [net.signer, { type: "set_authority", contract, authority: owner.address }, "Hands on"],
     [signer, { type: "set_authority", contract, authority: null }, "nobody"],
   ] as const) {
-    const info = await net.client.send(by.sign(action));
+    const info = await net.client.send(await net.client.sign(by, action));
     assert.equal(info.failure, null, action.type);
     await open("transaction", info.id);
     await see(shown);

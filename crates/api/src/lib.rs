@@ -50,7 +50,8 @@ pub use status::{
 };
 pub use storage::StoragePage;
 pub use submit::{
-    JsonAction, JsonTransaction, SignedTransaction, Submitted, SubmittedTransaction, Verdict,
+    BasisRequest, JsonAction, JsonTransaction, OrderTerms, SignedTransaction, Submitted,
+    SubmittedTransaction, Verdict,
 };
 
 /// The media type of a borsh request or reply.

@@ -89,7 +89,7 @@ pub struct Guardian {
     #[serde(with = "json_number")]
     #[schema(value_type = schema::Number)]
     pub period_ms: u64,
-    /// Each officer, with the number that an approval names if they sign it now. Null under rules 4.
+    /// Each officer, with the number that an `approval` needs under rules 5. Null under rules 4.
     #[schema(value_type = Option<Vec<(String, u32)>>)]
     pub bases: Option<Vec<(Address, u32)>>,
     /// Up to 1,000 of the motions that wait for more approvals, in the order in which they lapse.

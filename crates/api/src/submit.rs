@@ -201,17 +201,15 @@ pub enum JsonAction {
         /// The order.
         #[schema(value_type = schema::Motion)]
         motion: Motion,
-        /// To approve it, how often the officer has revoked it so far. Null is a revocation.
+        /// Any number approves it, and null revokes. Before rules 6 it must be the officer's in the guardian's `bases`.
         approval: Option<u32>,
     },
 }
 
-impl From<&Transaction> for JsonTransaction {
-    fn from(transaction: &Transaction) -> Self {
-        let Body { chain, sender, nonce, expires, key, conditions, action } =
-            transaction.body().clone();
+impl From<Action> for JsonAction {
+    fn from(action: Action) -> Self {
         let max_memory_mib = action.max_memory_mib();
-        let action = match action {
+        match action {
             Action::Transfer { to, amount } => JsonAction::Transfer { to, amount, memo: None },
             Action::TransferWithMemo { to, amount, memo } => {
                 JsonAction::Transfer { to, amount, memo: Some(memo) }
@@ -256,7 +254,14 @@ impl From<&Transaction> for JsonTransaction {
             Action::SetAuthority { contract, authority } => {
                 JsonAction::SetAuthority { contract, authority }
             }
-        };
+        }
+    }
+}
+
+impl From<&Transaction> for JsonTransaction {
+    fn from(transaction: &Transaction) -> Self {
+        let Body { chain, sender, nonce, expires, key, conditions, action } =
+            transaction.body().clone();
         Self {
             chain,
             sender,
@@ -265,20 +270,15 @@ impl From<&Transaction> for JsonTransaction {
             key,
             basis: conditions.basis,
             max_price: conditions.max_price.map(|it| Amount(it.into())),
-            action,
+            action: action.into(),
             signature: transaction.claim().signature,
         }
     }
 }
 
-impl JsonTransaction {
-    /// The body and its signature.
-    pub fn into_parts(self) -> (Body, Signature) {
-        let Self { chain, sender, nonce, expires, key, basis, max_price, action, signature } = self;
-        // A price has 64 bits, so no signature holds for a larger one.
-        let max_price = max_price.map(|it| it.0.try_into().unwrap_or(u64::MAX));
-        let conditions = Conditions { basis, max_price };
-        let action = match action {
+impl From<JsonAction> for Action {
+    fn from(action: JsonAction) -> Self {
+        match action {
             JsonAction::Transfer { to, amount, memo } => Action::transfer(to, amount, memo),
             JsonAction::Change { step } => Action::Change(step),
             JsonAction::Keys { change } => Action::Keys(change),
@@ -318,9 +318,44 @@ impl JsonTransaction {
             JsonAction::SetAuthority { contract, authority } => {
                 Action::SetAuthority { contract, authority }
             }
-        };
+        }
+    }
+}
+
+impl JsonTransaction {
+    /// The body and its signature.
+    pub fn into_parts(self) -> (Body, Signature) {
+        let Self { chain, sender, nonce, expires, key, basis, max_price, action, signature } = self;
+        // A price has 64 bits, so no signature holds for a larger one.
+        let max_price = max_price.map(|it| it.0.try_into().unwrap_or(u64::MAX));
+        let (conditions, action) = (Conditions { basis, max_price }, action.into());
         (Body { chain, sender, nonce, expires, key, conditions, action }, signature)
     }
+}
+
+/// An action that is about to be signed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BasisRequest {
+    /// The account that acts.
+    #[schema(value_type = schema::Address)]
+    pub sender: Address,
+    /// What it does.
+    pub action: JsonAction,
+}
+
+/// What to sign with an order, so that it cannot count late. Both are null for any other action.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OrderTerms {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The transaction's `basis`. Null before rules 6.
+    #[schema(value_type = Option<schema::Basis>)]
+    pub basis: Option<Basis>,
+    /// The transaction's `expires`.
+    #[schema(value_type = Option<schema::Number>)]
+    pub expires: Option<Timestamp>,
 }
 
 /// A transaction that a node knows, as it was sent.

@@ -235,7 +235,8 @@ impl Setup<'_> {
 
     /// Sends a transaction of the operator's, which must succeed.
     pub(super) async fn send_one(&self, what: &'static str, action: Action) -> anyhow::Result<()> {
-        self.send(what, 1, |_| Ok(self.operator.sign(action.clone())?)).await
+        let signed = self.client.sign(self.operator, action).await?;
+        self.send(what, 1, |_| Ok(signed.clone())).await
     }
 
     /// Sends `count` transactions, all of which must succeed.

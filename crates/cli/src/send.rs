@@ -184,7 +184,7 @@ impl<'a> Session<'a> {
 
     /// Signs and sends `action`, and follows it as far as `--wait` says.
     pub(crate) async fn send(&self, action: Action) -> anyhow::Result<TransactionInfo> {
-        self.send_until(self.signer.sign(action)?, self.args.wait).await
+        self.send_until(self.client.sign(&self.signer, action).await?, self.args.wait).await
     }
 
     /// The same for a transaction that is already signed, as far as `until`.

@@ -13,9 +13,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use marrowgate_types::{
-    APPROVAL_MS, Action, Address, Amount, Body, ChainId, Conditions, Nonce, Oversized,
-};
+use marrowgate_api::{BasisRequest, ErrorCode, Level, OrderTerms};
+use marrowgate_types::{Action, Address, Amount, Body, ChainId, Conditions, Nonce, Oversized};
 use marrowgate_types::{COUNTED_NONCES, NONCES_PER_WORD, SecretKey, Timestamp, Transaction, Units};
 
 use crate::{Client, NonceUse, Result};
@@ -65,21 +64,18 @@ impl Signer {
         self.account.unwrap_or_else(|| self.key.address())
     }
 
-    /// Signs `action` with the next nonce. It does not expire before the year 6000.
+    fn take_nonce(&self) -> Nonce {
+        Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Signs `action` with the next nonce. It does not expire before the year 6000. An order needs
+    /// [`Client::sign`] instead.
     pub fn sign(&self, action: Action) -> Result<Transaction, Oversized> {
-        let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
         let pays = match &action {
             action if let Some(call) = action.call() => call.value > Amount::ZERO,
             other => other.payment().is_some(),
         };
-        self.sign_until(nonce, self.salt.filter(|_| pays), action)
-    }
-
-    /// The same for a stop, an upgrade or the approval of one, when the chain's time is `now`. It then
-    /// counts for nothing if it arrives after a withdrawal or a change of the board.
-    pub fn sign_approval(&self, now: Timestamp, action: Action) -> Result<Transaction, Oversized> {
-        let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
-        self.sign_until(nonce, Some(now.after_ms(APPROVAL_MS)), action)
+        self.sign_until(self.take_nonce(), self.salt.filter(|_| pays), action)
     }
 
     /// The same with a given nonce, for transactions of which only one may take effect.
@@ -94,17 +90,19 @@ impl Signer {
         expires: Option<Timestamp>,
         action: Action,
     ) -> Result<Transaction, Oversized> {
+        self.sign_on(Conditions::NONE, nonce, expires, action)
+    }
+
+    fn sign_on(
+        &self,
+        conditions: Conditions,
+        nonce: Nonce,
+        expires: Option<Timestamp>,
+        action: Action,
+    ) -> Result<Transaction, Oversized> {
+        let (chain, sender) = (self.chain, self.address());
         let key = self.account.map(|_| self.key.address());
-        Body {
-            chain: self.chain,
-            sender: self.address(),
-            nonce,
-            expires,
-            key,
-            conditions: Conditions::NONE,
-            action,
-        }
-        .sign(&self.key)
+        Body { chain, sender, nonce, expires, key, conditions, action }.sign(&self.key)
     }
 }
 
@@ -119,6 +117,26 @@ impl Client {
         let chain = self.genesis().await?.chain();
         let first = self.unused_word(account, random_word).await;
         Ok(Signer::salted(chain, key, first).for_account(account))
+    }
+
+    /// [`Signer::sign`] for any action. An [order](Action::is_order) names what the confirmed state has now, so
+    /// wait until a block holds it before you sign another about the same subject.
+    pub async fn sign(&self, signer: &Signer, action: Action) -> Result<Transaction> {
+        let Some(contract) = action.authority().filter(|_| action.is_order()) else {
+            return Ok(signer.sign(action)?);
+        };
+        let latest = self.at(Level::Confirmed);
+        let request = BasisRequest { sender: signer.address(), action: action.clone().into() };
+        let (basis, expires) = match latest.ask("/v1/basis", &request).await {
+            Ok(OrderTerms { basis, expires, .. }) => (basis, expires),
+            // A node of 0.5.0 lacks the route, and its chain the rules.
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                (None, action.order_expiry(latest.guardian(contract).await?.time, false))
+            }
+            Err(error) => return Err(error),
+        };
+        let conditions = Conditions { basis, ..Conditions::NONE };
+        Ok(signer.sign_on(conditions, signer.take_nonce(), expires, action)?)
     }
 
     async fn unused_word(&self, sender: Address, mut draw: impl FnMut() -> Nonce) -> Nonce {
@@ -157,7 +175,7 @@ mod tests {
     use axum::extract::Path;
     use axum::http::StatusCode;
     use axum::routing::get;
-    use marrowgate_api::{ErrorCode, Problem};
+    use marrowgate_api::Problem;
 
     use super::*;
 

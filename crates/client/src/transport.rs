@@ -60,6 +60,11 @@ impl<'a> Request<'a> {
         Self { route, media_type, body: None, run_time: None, hold: Duration::ZERO }
     }
 
+    fn json(route: &'a str, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("the API's types have only text keys");
+        Self { body: Some(body.into()), ..Self::get(route, JSON) }
+    }
+
     pub(crate) fn binary(route: &'a str, body: &(impl BorshSerialize + ?Sized)) -> Self {
         Self { body: Some(encode(body).into()), ..Self::get(route, BINARY) }
     }
@@ -333,18 +338,22 @@ impl Client {
         self.decode_binary(&self.get_bytes(route, BINARY).await?)
     }
 
+    /// A read whose question is a JSON body.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        self.decode_json(&self.fetch(Request::json(route, body)).await?)
+    }
+
     pub(crate) async fn post<T: DeserializeOwned>(
         &self,
         route: &str,
         body: &impl Serialize,
         timeout: Duration,
     ) -> Result<T> {
-        let body = serde_json::to_vec(body).expect("the API's types have only text keys");
-        let request = Request {
-            body: Some(body.into()),
-            run_time: Some(timeout),
-            ..Request::get(route, JSON)
-        };
+        let request = Request { run_time: Some(timeout), ..Request::json(route, body) };
         // Its answer may take minutes, so only another request can show that the node has gone.
         let gone = async {
             loop {

@@ -117,11 +117,16 @@ pub enum Cause {
     )]
     OutOfStack { max_bytes: u64 },
     #[error(
-        "it may have been signed before its sender withdrew an approval, before a later upgrade or \
-         order that takes its place, or before the board or the chain's rules changed. Run this \
-         release's command again, or sign it again to expire 30 days after the chain's time"
+        "since it was signed, its sender has sent, withdrawn or cancelled another order, or its subject, \
+         the board or the chain's rules have changed. Look at how things stand, and if you still want it, \
+         run this release's command again"
     )]
     Overtaken,
+    #[error(
+        "under this chain's rules an upgrade, a stop or an approval must name its basis and expire within an \
+         hour. Use the commands of this release, or sign the `basis` and `expires` that POST /v1/basis gives"
+    )]
+    NoBasis,
 }
 
 /// Why one contract's call of another fails the whole transaction.
@@ -348,6 +353,7 @@ impl Cause {
             Self::CannotChange(_) => "cannot_change",
             Self::CannotCall(_) => "cannot_call",
             Self::Overtaken => "overtaken",
+            Self::NoBasis => "no_basis",
             Self::OutOfStack { .. } => "out_of_stack",
         }
     }

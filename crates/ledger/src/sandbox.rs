@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use marrowgate_state::Store;
 use marrowgate_types::{
     Action, Address, Allocation, Amount, Body, Call, Conditions, Continuation, Fuel, Genesis, Hash,
-    Nonce, Params, Producer, Rules, Signature, Timestamp, Transaction, TxId, Units, encode,
+    Nonce, ORDER_LIFE_MS, Params, Producer, Rules, Signature, Timestamp, Transaction, TxId, Units,
+    encode,
 };
 
 use crate::{Begun, Entry, Failure, Ledger, Outcome, Receipt, Result, State};
@@ -201,18 +202,19 @@ impl Sandbox {
         self.clock = self.clock.after_ms(ms);
     }
 
-    /// A transaction with the sender's next nonce, which is not queued yet.
+    /// A transaction with the sender's next nonce, which is not queued yet. An order names its present basis.
     pub fn transaction(&mut self, sender: Address, action: Action) -> Transaction {
         let first = || sound(self.state.account(sender)).next_nonce;
         let next = self.nonces.entry(sender).or_insert_with(first);
         let nonce = std::mem::replace(next, next.next());
+        let basis = sound(self.state.basis(sender, &action));
         let body = Body {
             chain: self.state.ledger().chain(),
             sender,
             nonce,
-            expires: None,
+            expires: basis.map(|_| self.clock.after_ms(ORDER_LIFE_MS)),
             key: None,
-            conditions: Conditions::NONE,
+            conditions: Conditions { basis, ..Conditions::NONE },
             action,
         };
         Transaction::new(body, Signature::ZERO).unwrap_or_else(|error| panic!("{error}"))

@@ -56,6 +56,19 @@ fn signed(body: Body) -> Transaction {
     body.sign(key).expect("it is within the limits")
 }
 
+/// Has a new order name what the final state has. A retry keeps the basis that it had.
+fn with_basis(cluster: &Cluster, mut body: Body) -> Body {
+    let state = cluster.audit.final_state();
+    if body.action.is_order()
+        && body.conditions.basis.is_none()
+        && let Some(basis) = state.basis(body.sender, &body.action).expect("memory does not fail")
+    {
+        body.conditions.basis = Some(basis);
+        body.expires = body.action.order_expiry(state.time(), true);
+    }
+    body
+}
+
 impl Clients {
     pub(crate) fn new(chain: ChainId) -> Self {
         Self {
@@ -85,12 +98,16 @@ impl Clients {
 
     /// The next transaction of a user who can pay for anything.
     pub fn next(&mut self, action: Action) -> Transaction {
-        self.next_of(address("user", 0), action)
+        signed(self.body(address("user", 0), action))
     }
 
-    pub(crate) fn next_of(&mut self, sender: Address, action: Action) -> Transaction {
-        let key = sender.as_member().map(|_| address("device", 0));
-        signed(self.body_of((sender, key, action)))
+    pub(crate) fn next_of(
+        &mut self,
+        cluster: &Cluster,
+        sender: Address,
+        action: Action,
+    ) -> Transaction {
+        signed(with_basis(cluster, self.body(sender, action)))
     }
 
     /// The officer's call for a dividend. One id is paid once.
@@ -144,7 +161,12 @@ impl Clients {
     pub(crate) fn invite_members(&mut self, cluster: &mut Cluster) {
         self.members = true;
         let acts = members::founding(cluster).into_iter();
-        cluster.submit(0, acts.map(|act| signed(self.body_of(act))).collect());
+        let mut bodies = Vec::from_iter(acts.map(|act| with_basis(cluster, self.body_of(act))));
+        // The second invitation follows the first in the same block.
+        if let Some(basis) = &mut bodies[2].conditions.basis {
+            (basis.turn, basis.version) = (basis.turn + 1, basis.version + 1);
+        }
+        cluster.submit(0, bodies.into_iter().map(signed).collect());
     }
 
     fn body_of(&mut self, (sender, key, action): members::Act) -> Body {
@@ -154,7 +176,8 @@ impl Clients {
     /// Sends a few transactions to some node, whatever state it is in.
     pub(crate) fn act(&mut self, cluster: &mut Cluster) {
         let count = pick(&mut cluster.random, &[1, 1, 1, 2, 4]);
-        let mut bodies: Vec<_> = (0..count).map(|_| self.draw(cluster)).collect();
+        let drawn = Vec::from_iter((0..count).map(|_| self.draw(cluster)));
+        let mut bodies = Vec::from_iter(drawn.into_iter().map(|it| with_basis(cluster, it)));
         self.recent.extend(bodies.iter().cloned());
         if cluster.setup.params.ordinary_units == CROWDED_UNITS && cluster.random.random() {
             let input = vec![0; MAX_INPUT_BYTES];

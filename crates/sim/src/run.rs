@@ -119,6 +119,10 @@ impl Run {
         let mut faults: Vec<_> = Fault::ALL.sample(&mut random, kinds).copied().collect();
         run.clients.large_rivals = seed >= FIRST_SEED_WITH_LARGE_RIVALS;
         if (FIRST_SEED_WITH_MEMBERS..FIRST_SEED_WITH_UPGRADE).contains(&seed) {
+            run.await_that("the members' guardian is deployed", |run| {
+                let guardian = run.cluster.audit.final_state().code(Setup::worker(0));
+                guardian.expect("memory does not fail").is_some()
+            })?;
             run.clients.invite_members(&mut run.cluster);
             run.pass_ms(2 * slot_ms)?;
         }

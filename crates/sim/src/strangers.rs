@@ -53,7 +53,7 @@ impl Run {
         let salvo = self.salvo(stranger);
         let salvo: Vec<Transaction> = salvo
             .into_iter()
-            .map(|(sender, action)| self.clients.next_of(sender, action))
+            .map(|(sender, action)| self.clients.next_of(&self.cluster, sender, action))
             .collect();
         self.cluster.audit.counts[stranger.seen()] += u64::from(!salvo.is_empty());
         let size = self.size();

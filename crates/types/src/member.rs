@@ -14,7 +14,7 @@ use crate::{Address, Amount, ChainId, Hash, Signature, Statement, Timestamp};
 /// other order does.
 pub const MAX_ORDER_MEMBERS: usize = 256;
 
-/// How long an approval of a motion, an upgrade or a stop lasts. Its expiry therefore says when it was signed.
+/// How long an approval of a motion or an upgrade lasts, once a block holds it.
 pub const APPROVAL_MS: u64 = 30 * 86_400_000;
 
 /// The first bytes of a guardian's address, which its members' addresses repeat.

@@ -19,9 +19,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::action_tag::Tag;
 use crate::hash::digest;
 use crate::{
-    Address, Amount, ChainId, ChangeStep, Claim, Conditions, Hash, KeyChange, MAX_NAME_BYTES,
-    MAX_ORDER_MEMBERS, Motion, Nonce, Params, SecretKey, Signature, Statement, Timestamp, TxId,
-    Units, encode, hash_each, invitation,
+    APPROVAL_MS, Address, Amount, ChainId, ChangeStep, Claim, Conditions, Hash, KeyChange,
+    MAX_NAME_BYTES, MAX_ORDER_MEMBERS, Motion, Nonce, ORDER_LIFE_MS, Params, SecretKey, Signature,
+    Statement, Timestamp, TxId, Units, encode, hash_each, invitation,
 };
 
 /// The largest module that can be deployed.
@@ -155,8 +155,8 @@ pub enum Action {
     Guard {
         /// The order.
         motion: Motion,
-        /// To approve it, the officer's basis: their revocations so far and the board's term, so that an
-        /// approval which arrives late outlives neither. `None` is a revocation.
+        /// `None` is a revocation. Only rules 4 and 5 read an approval's number, in place of a
+        /// [basis](crate::Basis).
         approval: Option<u32>,
     } = Tag::Guard as u8,
     /// Creates a contract whose authority may later replace its code.
@@ -335,6 +335,37 @@ impl Action {
                 | Action::ApproveUpgrade { digest: Some(_), .. }
                 | Action::Guard { approval: Some(_), .. }
         )
+    }
+
+    /// The contract whose authority decides, if it is an order or the withdrawal of one.
+    pub fn authority(&self) -> Option<Address> {
+        match self {
+            Action::Upgrade { call, .. } => Some(call.contract),
+            Action::Stop { contract, .. } | Action::ApproveUpgrade { contract, .. } => {
+                Some(*contract)
+            }
+            Action::Guard { motion, .. } => Some(motion.guardian),
+            _ => None,
+        }
+    }
+
+    /// The digest of the upgrade that it makes or approves.
+    pub fn upgrade_digest(&self) -> Option<Hash> {
+        match self {
+            Action::Upgrade { call, replaces, code, .. } => {
+                Some(call.upgrade_digest(*replaces, Hash::of(code)))
+            }
+            Action::ApproveUpgrade { digest, .. } => *digest,
+            _ => None,
+        }
+    }
+
+    /// The expiry of an order that is signed when the chain's time is `now`. Without a basis, that is how rules 5
+    /// date an order, unless its motion does.
+    pub fn order_expiry(&self, now: Timestamp, has_basis: bool) -> Option<Timestamp> {
+        let is_dated = self.is_order() && !matches!(self, Action::Guard { .. });
+        let life_ms = if has_basis { Some(ORDER_LIFE_MS) } else { is_dated.then_some(APPROVAL_MS) };
+        life_ms.map(|ms| now.after_ms(ms))
     }
 
     /// A transfer's reference.

@@ -52,6 +52,23 @@ class Cancel(Struct, tag="cancel"):
 Action = Transfer | Deploy | Call | Upgrade | Cancel | Keys | Guard
 
 
+class Basis(Struct):
+    turn: int
+    term: int
+    version: int
+
+
+class Code(Struct):
+    height: int
+    code_hash: str
+
+
+class OrderTerms(Struct):
+    height: int
+    basis: Basis | None
+    expires: int | None
+
+
 class Transaction(Struct, omit_defaults=True):
     chain: str
     sender: str
@@ -60,6 +77,7 @@ class Transaction(Struct, omit_defaults=True):
     action: Action
     signature: str
     key: str | None = None
+    basis: Basis | None = None
 
 
 class Params(Struct):

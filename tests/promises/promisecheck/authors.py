@@ -39,21 +39,44 @@ class Authors:
         inputs = (self.work(rounds) + self.work(SHORT) + raw_address(callee).hex() for _ in range(count))
         return [self.call(caller, "relay", data) for data in inputs]
 
-    def upgrades(self, contract: str, is_callable: bool) -> list[Signed]:
-        """Exactly one of them lands: a stranger's cannot, and the last fails only if it comes too late."""
+    async def upgrade(self, contract: str, is_callable: bool) -> None:
+        """A stranger's cannot land, and of two copies of the author's, at most one does."""
         old, new = (wide_code((self.version + n) % VERSIONS, is_callable) for n in range(2))
 
         def upgrade(failing: float) -> api.Upgrade:
             terms = contract, "work", self.work(LONG, failing), "0", MAX_UNITS, str(self.tip)
             return api.Upgrade(*terms, replaces=code_hash(old), code=new)
 
-        return [self.users[0].sign(upgrade(0)), self.author.sign(upgrade(0.5)), self.author.sign(upgrade(0))]
+        while True:
+            copy = upgrade(0.5)
+            orders = [(self.users[0], upgrade(0)), (self.author, copy), (self.author, copy)]
+            sent = [await self.sender.order(*it) for it in orders]
+            await self.sender.settle(sent)
+            await asyncio.gather(*(self.sender.client.lookup(self.sender.node(), it.id) for it in sent))
+            if await self.code_hash(contract) == code_hash(new):
+                return
+
+    async def code_hash(self, contract: str) -> str:
+        since = self.sender.height
+
+        async def ask(node: int) -> api.Code | None:
+            reply = await self.sender.client.found(node, f"/v1/contracts/{contract}?at=final", api.Code)
+            return reply if reply and reply.height >= since else None
+
+        return (await self.sender.from_any(ask)).code_hash
 
     async def release(self) -> None:
-        sender, (_, callee, large) = self.sender, self.contracts
-        sent = [*self.relays(4), *self.relays(1, LONG), *self.upgrades(callee, True)]
+        _, callee, large = self.contracts
+        await asyncio.gather(self.upgrade(callee, True), self.upgrade(large, False), self.use())
+        self.version += 1
+        # These outbid everything else, which needs its turn too.
+        await self.sender.pass_blocks(20)
+
+    async def use(self) -> None:
+        sender, large = self.sender, self.contracts[2]
+        sent = [*self.relays(4), *self.relays(1, LONG)]
         sent += [self.call(large, "spread", self.work(LONG), memory) for memory in (SPREAD_MIB, None)]
-        sent += [*self.upgrades(large, False), self.call(large, "note", self.work(SHORT))]
+        sent += [self.call(large, "note", self.work(SHORT))]
         await sender.send(sent)
         for _ in range(6):
             await sender.send(more := self.relays(2))
@@ -61,6 +84,3 @@ class Authors:
             await asyncio.sleep(0.2)
         await sender.wait(sent, sender.ended)
         await asyncio.gather(*(sender.client.lookup(sender.node(), signed.id) for signed in sent))
-        self.version += 1
-        # These outbid everything else, which needs its turn too.
-        await sender.pass_blocks(20)

@@ -38,14 +38,15 @@ class Holders:
         self.guardian = self.society.treasury.register
         self.accounts.append(member_account(self.guardian, 0))
         amount = str(ALLOWANCE_UNITS * int(self.society.params.unit_price))
-        allowance = self.order("set_allowance", amount=amount, period_ms=30 * DAY_MS)
+        allowance = await self.order("set_allowance", amount=amount, period_ms=30 * DAY_MS)
         await self.sender.settle([*self.society.fund(self.accounts), *allowance])
 
-    def order(self, type: str, **terms: Json) -> list[Signed]:
+    async def order(self, type: str, **terms: Json) -> list[Signed]:
         """The two approvals that it needs."""
         order = {"type": type, **terms}
         motion = {"guardian": self.guardian, "until": self.sender.time_ms + 30 * DAY_MS, "order": order}
-        return [key.sign(api.Guard(motion, 0)) for key in self.rng.sample(self.society.officers, 2)]
+        officers = self.rng.sample(self.society.officers, 2)
+        return [await self.sender.order(key, api.Guard(motion, 0)) for key in officers]
 
     def key(self, account: str | None = None) -> Signer:
         return Signer(os.urandom(32), self.funder.chain, self.rng.randrange(1, 2**30) * 256, account)
@@ -91,22 +92,24 @@ class Holders:
             self.sender.time_ms + INVITED_BLOCKS * slot + slot // 2,
             DELAY_BLOCKS * slot + slot // 2,
         )
-        first, second = self.order(
+        first, second = await self.order(
             "invite", inviter=inviter.address, members=[[active, absent]], expires=expires, delay_ms=delay
         )
         await race(first, *self.society.fund([*accounts, phone.own_address, rival.own_address]))
         await race(self.claim(inviter, heir))
         await race(second)
-        voiding = self.order("void_invitations", members=[voided])
+        voiding = await self.order("void_invitations", members=[voided])
         await race(self.claim(inviter, phone), self.claim(inviter, rival), *voiding)
 
-        def take_back(*members: int) -> list[Signed]:
+        async def take_back(*members: int) -> list[Signed]:
             to = self.society.stranger.address
-            return self.order("take_back", inviter=inviter.address, members=list(members), to=to)
+            return await self.order("take_back", inviter=inviter.address, members=list(members), to=to)
 
         both = (phone, rival)
         added = [change(key, "add", tablet) for key in both]
-        await race(*map(pay, both), *added, self.claim(inviter, self.key(accounts[1])), *take_back(absent))
+        await race(
+            *map(pay, both), *added, self.claim(inviter, self.key(accounts[1])), *await take_back(absent)
+        )
         if self.rng.random() < 0.5:
             await race(*(change(key, "drop", key) for key in both), *map(pay, both * 3))
         else:
@@ -115,10 +118,10 @@ class Holders:
                 await race(*(change(key, "object") for key in both))
             await self.pay_through_a_delay(*both)
         await race(*(change(tablet, "add", key) for key in both))
-        await race(*self.order("replace_keys", member=active, key=heir.own_address))
+        await race(*await self.order("replace_keys", member=active, key=heir.own_address))
         if self.rng.random() < 0.5:
             await race(change(tablet, "object"))
-            await race(*self.order("replace_keys", member=active, key=self.key().address))
+            await race(*await self.order("replace_keys", member=active, key=self.key().address))
         await self.pay_through_a_delay(tablet, heir)
         while self.sender.time_ms < expires:
             await self.sender.pass_blocks(1)
@@ -126,5 +129,5 @@ class Holders:
             self.accounts.append(member_account(self.guardian, uninvited := next(self.numbers)))
             await race(*self.society.fund(self.accounts[-1:]))
             barred = ((active,), (uninvited,), (active, absent), (absent, uninvited))
-            await race(*(approval for members in barred for approval in take_back(*members)))
-        await race(self.claim(inviter, self.key(accounts[2])), *take_back(absent))
+            await race(*[approval for members in barred for approval in await take_back(*members)])
+        await race(self.claim(inviter, self.key(accounts[2])), *await take_back(absent))

@@ -15,6 +15,7 @@ from .accounts import Accounts
 from .probe import FIRST_RUN_ROUNDS, SPREAD_PAGES, Work, code_hash, relayed
 from .record import UNLIMITED, Archived, ChainRead, Lookup, Record, Signed, Simulated, Treasury
 from .treasury import APPROVALS, REPEATED, Books, Cancel, Effect, Halts, Proposal, Register, Role, Run
+from .turns import Turns
 from .undone import without_undone_answers
 from .wire import contract_address, u64, u128
 
@@ -115,6 +116,7 @@ class Model:
         """The large transactions that have lost their nonce, and paid for their size."""
         self.denied: dict[str, Life] = {}
         self.accounts = Accounts(self.has_fifth_rules())
+        self.turns = Turns()
         self.keys = History(frozenset[str]())
         self.parties = History(frozenset[str]())
         """The keys whose dispute keeps an account frozen."""
@@ -215,7 +217,9 @@ class Model:
                 self.depart("at_most_once", outcome.id, f"had already ended in block {life.ended}")
                 continue
             action = life.signed.transaction.action
-            if isinstance(action, api.Call):
+            if isinstance(action, api.Guard | api.Upgrade) and self.fails_on_arrival(life, action):
+                self.end(life, outcome, "failed", KEYS if isinstance(action, api.Guard) else UPGRADES)
+            elif isinstance(action, api.Call):
                 self.call(life, action, outcome)
             elif isinstance(action, api.Keys | api.Guard):
                 self.end(life, outcome, "succeeded" if self.guard(transaction, action) else "failed", KEYS)
@@ -236,6 +240,13 @@ class Model:
                 for place, id in enumerate(contract.in_order(), 1):
                     if id in asked:
                         self.places[id, self.height] = api.Waiting(place, contract.lock)
+
+    def fails_on_arrival(self, life: Life, order: api.Guard | api.Upgrade) -> bool:
+        transaction = life.signed.transaction
+        if life.status != "pending" or not transaction.basis:
+            return False
+        is_strangers = isinstance(order, api.Upgrade) and transaction.sender != self.setup.funder
+        return is_strangers or self.turns.is_late(transaction, order)
 
     def deny(self, outcome: api.Outcome) -> None:
         """It uses its nonce only if a freeze is the cause, and the key's own account pays for its size."""
@@ -360,6 +371,7 @@ class Model:
             used = self.nonces.get((sender, action.nonce))
             if used is None:
                 self.charge(life, self.price * self.use_nonce(outcome.id, sender, action.nonce))
+                self.turns.cancels[sender] += 1
                 self.reached["nonces used up by a cancel"] += 1
             else:
                 target = self.lives[used[0]]

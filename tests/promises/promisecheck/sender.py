@@ -9,8 +9,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from . import abi, api
-from .client import Client, now
+from .client import Client, NotFound, now
 from .record import Archived, Signed, Treasury
+from .wire import Signer
 
 T = TypeVar("T")
 BATCH = 500
@@ -65,6 +66,20 @@ class Sender:
             return reply if reply and reply.height >= since else None
 
         return abi.decode_output(treasury.interfaces[contract], "basis", (await self.from_any(ask)).output)
+
+    async def order(self, signer: Signer, action: api.Guard | api.Upgrade) -> Signed:
+        """Signs an order. From rules 6 on it names a final state that has all that has ended so far."""
+        since, request = self.height, {"sender": signer.address, "action": action}
+
+        async def ask(node: int) -> api.OrderTerms | None:
+            try:
+                reply = await self.client.request(node, "/v1/basis?at=final", api.OrderTerms, request)
+            except NotFound:
+                return api.OrderTerms(since, None, None)
+            return reply if reply and reply.height >= since else None
+
+        terms = await self.from_any(ask)
+        return signer.sign(action, expires=terms.expires if terms.basis else None, basis=terms.basis)
 
     def note(self, batch: Sequence[Signed]) -> None:
         for signed in batch:

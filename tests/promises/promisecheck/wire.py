@@ -9,7 +9,7 @@ from typing import Any
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from .api import Action, Call, Cancel, Deploy, Guard, Keys, Transaction, Transfer, Upgrade
+from .api import Action, Basis, Call, Cancel, Deploy, Guard, Keys, Transaction, Transfer, Upgrade
 from .record import Signed
 
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
@@ -125,15 +125,20 @@ class Signer:
         self.address = account or self.own_address
         self.nonces = itertools.count(first_nonce)
 
-    def sign(self, action: Action, nonce: int | None = None, expires: int | None = None) -> Signed:
+    def sign(
+        self, action: Action, nonce: int | None = None, expires: int | None = None, basis: Basis | None = None
+    ) -> Signed:
         nonce = next(self.nonces) if nonce is None else nonce
         key = None if self.address == self.own_address else self.own_address
         expiry, named = b"" if expires is None else u64(expires), raw_address(key) if key else b""
-        options = bytes([bool(expiry) + 2 * bool(named)]) + expiry + named
+        seen = u32(basis.turn) + u64(basis.term) + u32(basis.version) if basis else b""
+        options = bytes([bool(expiry) + 2 * bool(named) + 4 * bool(seen)]) + expiry + named + seen
         body = bytes.fromhex(self.chain) + raw_address(self.address) + u64(nonce) + options + encode(action)
         digest = blake3(b"txid" + body).digest()
         signature = self.key.sign(b"\x0dmarrowgate.tx" + digest).signature
-        transaction = Transaction(self.chain, self.address, nonce, expires, action, signature.hex(), key)
+        transaction = Transaction(
+            self.chain, self.address, nonce, expires, action, signature.hex(), key, basis
+        )
         return Signed(digest.hex(), len(body) + len(signature), transaction)
 
     def invite(self, once: "Signer") -> str:

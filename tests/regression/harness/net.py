@@ -14,7 +14,19 @@ from pathlib import Path
 from typing import Any
 
 from harness.addresses import someone
-from harness.case import BINARY, WORK, broken, capture, say, sh, spawn, until, wait_for
+from harness.case import (
+    BINARY,
+    RULES_5,
+    WORK,
+    broken,
+    capture,
+    fifth_release,
+    say,
+    sh,
+    spawn,
+    until,
+    wait_for,
+)
 from harness.counts import missing_counts
 from harness.loopback import free_ports, http
 from harness.replaced import replace_genesis
@@ -42,7 +54,9 @@ class Net:
         self.producers, self.count = producers, producers + followers
         self.port, self.key = free_ports(2 * self.count + 12), self.dir / "key.json"
         self.nodes: dict[int, subprocess.Popen[Any]] = {}
+        self.binary = fifth_release() if RULES_5 and binary == BINARY else binary
         self.make_homes([f"--block-time={block_time}", *(f"--set={it}" for it in sets)], settings)
+        self.binary = binary
         if "REGRESSION_REPLACED" in os.environ and binary == BINARY:
             replace_genesis(self)
         if start:

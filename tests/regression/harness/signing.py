@@ -74,13 +74,26 @@ class Account:
             net.json("transfer", self.address, f"{funds // COIN}.{funds % COIN:06}")
 
     def sign(self, action: Action, nonce: int | None = None, expires: int | None = None) -> Signed:
-        nonce = next(self.nonces) if nonce is None else nonce
+        """Under rules 6, an order gets its basis and the expiry that goes with it."""
+        nonce, more, form, optional = next(self.nonces) if nonce is None else nonce, {}, 0, b""
+        if terms := self.order_terms(action[1]):
+            basis, expires, form = terms["basis"], terms["expires"], 4
+            more = {"basis": basis}
+            optional = le(basis["turn"], 4) + le(basis["term"], 8) + le(basis["version"], 4)
+        if expires is not None:
+            form, optional = form + 1, le(expires, 8) + optional
         head = bytes.fromhex(self.chain) + bytes(self.key.verify_key) + le(nonce, 8)
-        expiry = b"\0" if expires is None else b"\1" + le(expires, 8)
-        digest = blake3(b"txid" + head + expiry + action[0]).digest()
+        digest = blake3(b"txid" + head + bytes([form]) + optional + action[0]).digest()
         signature = self.key.sign(b"\x0dmarrowgate.tx" + digest).signature.hex()
-        fields = {"chain": self.chain, "sender": self.address, "nonce": nonce, "expires": expires}
+        fields = {"chain": self.chain, "sender": self.address, "nonce": nonce, "expires": expires, **more}
         return digest.hex(), {**fields, "action": action[1], "signature": signature}
+
+    def order_terms(self, action: Json) -> Json | None:
+        if action["type"] not in ("upgrade", "approve_upgrade", "stop", "guard"):
+            return None
+        request = {"sender": self.address, "action": action}
+        status, terms = http(self.net.api(0) + "/v1/basis?at=confirmed", request)
+        return terms if status == 200 and terms["basis"] else None
 
     def post(self, signed: Sequence[Signed]) -> list[str]:
         """Sends a list until all of it is taken."""

@@ -179,7 +179,10 @@ const SEATED: &str = r#"(module
 #[test]
 fn a_board_may_last_less_than_a_block_and_nobody_goes_first_without_one() {
     let found = [false, true].map(|hides_the_naming| {
-        let (mut audited, stranger) = (Audited::of(Sandbox::new()), Sandbox::user(0));
+        // Later rules take no stop that was signed before its board was named.
+        let mut sandbox = Sandbox::new();
+        sandbox.go_on_under(marrowgate_types::Rules::FIFTH);
+        let (mut audited, stranger) = (Audited::of(sandbox), Sandbox::user(0));
         let deploy = Action::Deploy { code: wat::parse_str(SEATED).unwrap(), reads: Vec::new() };
         let funding = Action::Transfer { to: stranger, amount: Amount(1 << 60) };
         audited.block(vec![deploy, funding], |_, _| ());

@@ -3,6 +3,8 @@
 //! A cancel names a nonce, so it works through a node that has never seen the transaction. Until a
 //! block holds one of the two, either may win.
 
+mod copies;
+
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -11,6 +13,7 @@ use marrowgate_client::{Client, NonceUse};
 use marrowgate_types::{Action, Address, Nonce, TxId};
 use serde_json::json;
 
+use self::copies::Order;
 use crate::commands::status::look_up;
 use crate::send::{Note, Session, WaitArgs, is_cancel};
 use crate::{Global, show};
@@ -31,14 +34,27 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyhow::Result<()> {
-    let session = Session::open(global, &wait).await?;
+    let mut session = Session::open(global, &wait).await?;
     let client = session.client.allow_stale().with_patience(LOOK_PATIENCE);
     let nonce = match (id, nonce) {
         (Some(id), _) => nonce_of(&client, global, id, session.signer.address()).await?,
         (None, nonce) => nonce.context("name a transaction, or give --nonce")?,
     };
-    match client.nonce_use(session.signer.address(), nonce).await {
+    let used = client.nonce_use(session.signer.address(), nonce).await;
+    let user = if let Ok(NonceUse::By(user)) = &used { Some(&**user) } else { None };
+    let order = Order::look_up(&client, id.or(user.map(|it| it.id))).await;
+    // The ledger itself ends the copies of an upgrade that it holds.
+    let order = order.filter(|_| user.is_none_or(|it| !is_open(it)));
+    if order.is_some() {
+        session.wait_for_a_block();
+    }
+    let end_copies = async || match &order {
+        Some(order) => order.end_copies(&session).await,
+        None => Ok(()),
+    };
+    match used {
         Ok(NonceUse::By(user)) if is_void(&client, &user, nonce).await => {
+            end_copies().await?;
             return report_earlier(&session, nonce, &user, global).await;
         }
         Ok(NonceUse::By(user)) => refuse_if_ended(&user)?,
@@ -53,9 +69,13 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
         && let Ok(NonceUse::By(user)) = client.nonce_use(cancel.sender, nonce).await
     {
         if is_void(&client, &user, nonce).await {
+            end_copies().await?;
             return report_earlier(&session, nonce, &user, global).await;
         }
         ended = refuse_if_ended(&user);
+    }
+    if cancel.failure.is_none() {
+        end_copies().await?;
     }
     ended.and(report(&session, nonce, &cancel))
 }
@@ -90,6 +110,10 @@ async fn nonce_of(
         show::how_to_sign_for(owner)
     );
     Ok(nonce)
+}
+
+fn is_open(call: &TransactionInfo) -> bool {
+    matches!(call.status, TxStatus::Waiting | TxStatus::Running)
 }
 
 fn was_cancelled(call: &TransactionInfo) -> bool {

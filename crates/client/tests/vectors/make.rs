@@ -7,10 +7,10 @@ use marrowgate_abi::Type;
 use marrowgate_client::api::{BalanceProof, Bytes};
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_types::{
-    Action, Address, Allocation, Amount, BlockHash, BlockRef, Body, Call, Certificate, ChainId,
-    Conditions, Epochs, Genesis, Hash, Height, KeyChange, Motion, Nonce, Order, Params, Phase,
-    Producer, ProducerId, Round, Rules, SecretKey, Signature, Timestamp, Transaction, Units, Vote,
-    encode, invitation,
+    Action, Address, Allocation, Amount, Basis, BlockHash, BlockRef, Body, Call, Certificate,
+    ChainId, Conditions, Epochs, Genesis, Hash, Height, KeyChange, Motion, Nonce, Order, Params,
+    Phase, Producer, ProducerId, Round, Rules, SecretKey, Signature, Timestamp, Transaction, Units,
+    Vote, encode, invitation,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
@@ -259,7 +259,12 @@ fn of_members(chain: ChainId) -> Vec<(&'static str, Transaction, bool)> {
         sign(None, Action::Keys(KeyChange::Claim { inviter, invitation, key: other }))
     };
     let memo = Action::transfer(other, Amount(5), Some("März".into()));
+    let basis = Some(Basis { turn: 1, term: (1 << 53) - 1, version: u32::MAX });
+    let stop = Action::Stop { contract: guardian, computation: marrowgate_types::TxId([8; 32]) };
+    let conditions = Conditions { basis, max_price: Some(u64::MAX) };
+    let order = Body { conditions, ..sign(Some(Timestamp(9)), stop).body().clone() };
     let mut cases = vec![
+        ("an order with a basis and a greatest price", order.sign(&key(0)).unwrap(), true),
         ("a member's transfer with a memo", sign(Some(Timestamp(9)), memo), true),
         ("a claim", claim(key(0).address()), true),
         ("a claim with another's invitation", claim(other), false),

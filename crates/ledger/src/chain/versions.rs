@@ -4,7 +4,7 @@ use marrowgate_types::Rules;
 
 use crate::Result;
 use crate::engine::procedures::Procedures;
-use crate::legacy::{rules1, rules2, rules3, rules4_keys, rules4_motions};
+use crate::legacy::{rules1, rules2, rules3, rules4_keys, rules4_motions, rules5_orders};
 use crate::migrate::{migrate, to_rules_3, to_rules_4, to_rules_5, to_rules_6};
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::runtime::modules::Modules;
@@ -17,12 +17,17 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
         Rules::THIRD => Ok(const { &rules3::procedures(to_rules_3::SUCCESSION) }),
         Rules::FOURTH => Ok(const {
             &Procedures {
-                guard: rules4_motions::guard,
+                orders: rules4_motions::ORDERS,
                 change_keys: rules4_keys::change,
                 ..Procedures::with(to_rules_4::SUCCESSION)
             }
         }),
-        Rules::FIFTH => Ok(const { &Procedures::with(to_rules_5::SUCCESSION) }),
+        Rules::FIFTH => Ok(const {
+            &Procedures {
+                orders: rules5_orders::ORDERS,
+                ..Procedures::with(to_rules_5::SUCCESSION)
+            }
+        }),
         Rules::SIXTH => Ok(const { &Procedures::with(to_rules_6::SUCCESSION) }),
         #[cfg(debug_assertions)]
         Rules::TRIAL => procedures(Rules::CURRENT),

@@ -7,7 +7,6 @@ use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
 use crate::engine::scheduler::blocked::MOST_PROMPT_TRIES;
-use crate::engine::upgrades::Change;
 use crate::failure::{BadCall, BadUpgrade};
 use crate::rules::Rulebook;
 use crate::runtime::execution::{Ending, Execution, FrozenPages, frozen_effects, frozen_input};
@@ -21,7 +20,7 @@ use crate::world::prepaid::{Prepaid, Progress, least_fuel};
 use crate::world::request::Request;
 use crate::world::schedule::{Group, Live};
 use crate::world::storage::far;
-use crate::world::table::{decode, numbered};
+use crate::world::table::numbered;
 use crate::world::{Location, World};
 use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
@@ -64,16 +63,17 @@ impl Block {
         if !call.needs.is_upgrade {
             return self.run_request(call, call.request(input));
         }
-        let (change, progress) = (decode::<Change>(input)?, self.starting());
-        match self.judge_upgrade(call, &change)? {
-            Ok(code) if call.method.is_empty() => {
+        let progress = self.starting();
+        match self.judge_upgrade(call, input)? {
+            Ok((code, _)) if call.method.is_empty() => {
                 self.land_upgrade(call, Entry::Included, code)?;
                 self.world.accounts.credit(call.sender, call.value)?;
                 self.settle(call, Entry::Included, Status::Succeeded, progress)?;
                 Ok(FirstRun::Ended)
             }
-            Ok(code) => self
-                .run_request(call, Request { upgrade: Some(&code), ..call.request(&change.input) }),
+            Ok((code, input)) => {
+                self.run_request(call, Request { upgrade: Some(&code), ..call.request(&input) })
+            }
             Err(cause) => self.fail_at_once(call, progress, cause),
         }
     }
@@ -184,7 +184,7 @@ impl Block {
                     })?;
                 }
                 if call.needs.is_upgrade {
-                    self.take_back_sent(sender, call.contract)?;
+                    (self.procedures.orders.cancel_upgrade)(self, &call, (contract, ticket))?;
                 }
                 let was_first = self.world.lines.remove(contract, ticket)?;
                 (self.procedures.refile)(&mut self.world, contract, was_first)?;
@@ -203,7 +203,7 @@ impl Block {
                 })?;
                 // Otherwise one member could send again what the board has just stopped.
                 if live.call.needs.is_upgrade {
-                    self.settle_upgrade(contract)?;
+                    (self.procedures.orders.settle_upgrade)(self, contract)?;
                 }
                 self.unlock(&live)?;
                 self.has_cancelled_a_lock = true;

@@ -4,21 +4,33 @@
 //! no lock, and is checked and carried out within the transaction of its last approval. All its
 //! approvals are of one [term](crate::world::boards).
 
-use marrowgate_types::{Address, Amount, Motion, Order};
+use std::ops::ControlFlow;
+
+use marrowgate_types::{Address, Amount, Body, Motion, Order};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
 use crate::world::World;
 use crate::world::boards::signed_at;
+use crate::world::guardians::counters::{Counter, OrderSubject, Part};
 use crate::world::guardians::invited::{Invited, Proposed};
-use crate::world::guardians::motions::{Basis, OrderId, Pending};
+use crate::world::guardians::motions::{Mark, OrderId, Pending};
 use crate::world::guardians::{Batch, Decision, FeeAllowance};
+use crate::world::table::Tail;
 use crate::{BadKeyChange, Cause, Fault, GuardReceipt, Result};
 
 type Moved = Vec<(Address, Address, Amount)>;
 
 impl World {
-    /// Whether an order has been carried out that takes this one's place, and was signed later.
+    /// Whether another order has been carried out that takes this motion's place.
+    pub(crate) fn is_superseded(&mut self, pending: &Pending) -> Result<bool> {
+        let subject = OrderSubject::of_motion(&pending.motion);
+        let present = self.guardians.counter(Counter::Version(subject))?;
+        Ok(subject.part != Part::Invitations && pending.version.0.unwrap_or(0) != present
+            || pending.version.0.is_none() && self.is_overtaken(&pending.motion)?)
+    }
+
+    /// The same by the dates of rules 5, for a motion that was proposed under them.
     pub(crate) fn is_overtaken(&mut self, motion: &Motion) -> Result<bool> {
         let (sponsor, signed) = (Address::of_member(motion.guardian, 0), signed_at(motion.until));
         match motion.order {
@@ -82,97 +94,123 @@ impl World {
 }
 
 impl Block {
-    /// Records an officer's approval, or else their revocation.
+    /// Records an officer's approval, or else their revocation. An approval's turn and term have been judged.
     pub(super) fn guard(
         &mut self,
-        sender: Address,
+        body: &Body,
         motion: &Motion,
         approval: Option<u32>,
     ) -> Result<Verdict<GuardReceipt>> {
-        let board = match self.deciders(sender, motion.guardian)? {
-            Ok(board) => board,
-            Err(cause) => return Ok(Err(cause)),
+        let (officer, approves) = (body.sender, approval.is_some());
+        let (mut pending, threshold) = match self.open_motion(officer, motion, approves)? {
+            ControlFlow::Continue(open) => open,
+            ControlFlow::Break(verdict) => return Ok(verdict),
         };
-        let (threshold, moved) = (board.threshold, Vec::new());
-        let term = self.world.term(motion.guardian)?.ok_or(Fault::Corrupt("authority"))?;
-        let (height, now) = (self.world.height, self.world.time);
-        if !self.world.guardians.catch_up(motion.guardian, height, now)? && approval.is_some() {
-            return Ok(Err(Cause::Keys(BadKeyChange::CatchingUp)));
+        let (subject, sponsor) =
+            (OrderSubject::of_motion(motion), Address::of_member(motion.guardian, 0));
+        let version = self.world.guardians.counter(Counter::Version(subject))?;
+        let date = Proposed::ranked(self.world.height, version);
+        let is_first = pending.approvals.is_empty();
+        if is_first {
+            pending.version = Tail(Some(version));
         }
-        // Even if this motion is over, a copy of the approval may be on its way in another.
-        if approval.is_none() {
-            self.world.guardians.revoke(OrderId::of(motion), sender, 1)?;
-        }
-        let round = self.world.guardians.round(OrderId::of(motion))?;
-        let mut pending = match self.world.guardians.motion(motion)?.clone() {
-            None => Pending { motion: motion.clone(), term, round, approvals: Vec::new() },
-            Some(row) if self.world.guardians.is_done(&row)? => {
-                return Ok(Ok(GuardReceipt {
-                    is_done: true,
-                    approvals: threshold,
-                    threshold,
-                    moved,
-                }));
-            }
-            Some(Decision::Pending(pending)) if pending.term == term => pending,
-            Some(_) if approval.is_some() => return Ok(Err(Cause::Keys(BadKeyChange::OtherTerm))),
-            Some(_) => return Ok(Ok(GuardReceipt { threshold, ..GuardReceipt::default() })),
-        };
-        if let Some(basis) = approval.map(Basis) {
-            let fault = self.fault_of(sender, basis, threshold, &pending)?;
-            if let Some(why) = fault.or(self.world.obstacle(motion)?) {
+        if approves {
+            if let Some(why) = self.world.obstacle(motion)? {
                 return Ok(Err(Cause::Keys(why)));
             }
-            if self.world.is_overtaken(motion)? {
+            // Batches stand side by side, and the first approval of each gives it its rank.
+            let is_invitation = subject.part == Part::Invitations;
+            let is_late = body.conditions.basis.is_none_or(|it| it.version != version);
+            if is_late && (is_first || !is_invitation) || self.world.is_superseded(&pending)? {
                 return Ok(Err(Cause::Overtaken));
             }
-            pending.approvals.retain(|(officer, _)| *officer != sender);
-            pending.approvals.push((sender, basis));
+            let guardians = &mut self.world.guardians;
+            if !is_invitation {
+                guardians.choose(motion, officer)?;
+            }
+            let mark = Mark::new(pending.term, guardians.revocations(sponsor, officer)?);
+            pending.approvals.retain(|it| it.0 != officer);
+            pending.approvals.push((officer, mark));
             // Its links exist from now on, so they can go astray and be voided.
-            if let Order::Invite { inviter, .. } = motion.order {
-                let sponsor = Address::of_member(motion.guardian, 0);
-                self.world.guardians.date_batch(sponsor, inviter, self.date_of(motion))?;
+            if let (Order::Invite { inviter, .. }, true) = (&motion.order, is_first) {
+                guardians.date_batch(sponsor, *inviter, date)?;
+                guardians.raise(Counter::Version(subject))?;
             }
         }
-        let approvals = self.world.guardians.approvers(&pending)?.len();
-        let approvals = u8::try_from(approvals).unwrap_or(u8::MAX);
-        let is_done = approval.is_some() && approvals >= threshold;
-        match is_done {
-            true => self.world.guardians.conclude(&pending)?,
-            false => *self.world.guardians.motion(motion)? = Some(Decision::Pending(pending)),
+        let receipt = self.count_motion(pending, threshold, approves, date)?;
+        if receipt.is_done && !matches!(motion.order, Order::Invite { .. }) {
+            self.world.guardians.raise(Counter::Version(subject))?;
         }
-        let moved = if is_done { self.carry_out(motion)? } else { moved };
-        Ok(Ok(GuardReceipt { is_done, approvals, threshold, moved }))
+        Ok(Ok(receipt))
     }
 
-    fn date_of(&self, motion: &Motion) -> Proposed {
-        Proposed { height: self.world.height, signed: signed_at(motion.until).min(self.world.time) }
-    }
-
-    /// What has voided an officer's approval since they signed it, if anything has.
-    fn fault_of(
+    /// Makes a revocation, and gives the motion and the board's threshold, unless nothing is left to count.
+    pub(crate) fn open_motion(
         &mut self,
         officer: Address,
-        basis: Basis,
-        threshold: u8,
-        Pending { motion, term, .. }: &Pending,
-    ) -> Result<Option<BadKeyChange>> {
-        let is_in_term = match basis.names_a_term() {
-            true => basis.names(*term),
-            false => term.includes(signed_at(motion.until), threshold),
+        motion: &Motion,
+        approves: bool,
+    ) -> Result<ControlFlow<Verdict<GuardReceipt>, (Pending, u8)>> {
+        let threshold = match self.deciders(officer, motion.guardian)? {
+            Ok(board) => board.threshold,
+            Err(cause) => return Ok(ControlFlow::Break(Err(cause))),
         };
+        let term = self.world.term(motion.guardian)?.ok_or(Fault::Corrupt("authority"))?;
+        let (height, now) = (self.world.height, self.world.time);
         let guardians = &mut self.world.guardians;
-        let least = guardians.last_revocation(OrderId::of(motion), officer)?;
-        let most = guardians.revocations(Address::of_member(motion.guardian, 0), officer)?;
-        if !(least..=most).contains(&basis.revocations()) {
-            return Ok(Some(BadKeyChange::Revoked));
+        if !guardians.catch_up(motion.guardian, height, now)? && approves {
+            return Ok(ControlFlow::Break(Err(Cause::Keys(BadKeyChange::CatchingUp))));
         }
-        Ok((!is_in_term).then_some(BadKeyChange::OtherTerm))
+        // Even if this motion is over, its order may be in another.
+        if !approves {
+            guardians.revoke(OrderId::of(motion), officer, 1)?;
+        }
+        let (round, receipt) =
+            (guardians.round(OrderId::of(motion))?, GuardReceipt { threshold, ..<_>::default() });
+        Ok(match guardians.motion(motion)?.clone() {
+            None => {
+                let (motion, approvals, version) = (motion.clone(), Vec::new(), Tail(None));
+                ControlFlow::Continue((
+                    Pending { motion, term, round, approvals, version },
+                    threshold,
+                ))
+            }
+            Some(row) if guardians.is_done(&row)? => ControlFlow::Break(Ok(GuardReceipt {
+                is_done: true,
+                approvals: threshold,
+                ..receipt
+            })),
+            Some(Decision::Pending(it)) if it.term == term => {
+                ControlFlow::Continue((it, threshold))
+            }
+            Some(_) if approves => ControlFlow::Break(Err(Cause::Keys(BadKeyChange::OtherTerm))),
+            Some(_) => ControlFlow::Break(Ok(receipt)),
+        })
     }
 
-    pub(crate) fn carry_out(&mut self, motion: &Motion) -> Result<Moved> {
+    /// Stores a motion, or carries it out if an approval has just made enough.
+    pub(crate) fn count_motion(
+        &mut self,
+        pending: Pending,
+        threshold: u8,
+        approves: bool,
+        date: Proposed,
+    ) -> Result<GuardReceipt> {
+        let approvals = self.world.guardians.approvers(&pending)?.len();
+        let approvals = u8::try_from(approvals).unwrap_or(u8::MAX);
+        let (is_done, mut moved) = (approves && approvals >= threshold, Vec::new());
+        if is_done {
+            self.world.guardians.conclude(&pending)?;
+            moved = self.carry_out(&pending.motion, date)?;
+        } else {
+            let row = self.world.guardians.motion(&pending.motion)?;
+            *row = Some(Decision::Pending(pending));
+        }
+        Ok(GuardReceipt { is_done, approvals, threshold, moved })
+    }
+
+    pub(crate) fn carry_out(&mut self, motion: &Motion, date: Proposed) -> Result<Moved> {
         let (sponsor, mut moved) = (Address::of_member(motion.guardian, 0), Vec::new());
-        let date = self.date_of(motion);
         let (now, height, world) = (self.world.time, self.world.height, &mut self.world);
         match motion.order {
             Order::Invite { inviter, ref members, expires, delay_ms } => {

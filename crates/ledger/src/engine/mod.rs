@@ -3,7 +3,6 @@
 //! This is the engine of the current rules. Where an earlier version ran other code, a block calls
 //! it through its [`Procedures`](procedures::Procedures).
 
-mod approvals;
 pub(crate) mod authority;
 pub(crate) mod bill;
 pub(crate) mod block;
@@ -13,8 +12,9 @@ mod changes;
 mod guard;
 pub(crate) mod keys;
 pub(crate) mod ledger;
+pub(crate) mod orders;
 pub(crate) mod procedures;
 pub(crate) mod scheduler;
 mod steps;
 pub(crate) mod transactions;
-mod upgrades;
+pub(crate) mod upgrades;

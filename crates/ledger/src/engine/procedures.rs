@@ -3,11 +3,11 @@
 //! The engine lies below the migrations and the earlier versions, so it reaches them through this
 //! table. A difference that a number or a flag can express belongs in the `Rulebook`.
 
-use marrowgate_types::{Address, Hash, KeyChange, Motion, Params, Timestamp, Transaction, Units};
+use marrowgate_types::{Address, Hash, KeyChange, Params, Timestamp, Transaction, Units};
 
-use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
 use crate::engine::cancels;
+use crate::engine::orders::{ORDERS, Orders};
 use crate::engine::scheduler::{places, queues, release, shares};
 use crate::rules::Rulebook;
 use crate::runtime::modules::{BadModule, Modules};
@@ -16,7 +16,7 @@ use crate::world::keyrings::Keyring;
 use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::schedule::Live;
 use crate::world::terms::{Standing, declared_types, is_callable};
-use crate::{BadKeyChange, GuardReceipt, Result};
+use crate::{BadKeyChange, Result};
 
 /// What a module that may be deployed declares.
 #[derive(Default)]
@@ -31,7 +31,6 @@ pub(crate) type Accepted = std::result::Result<Declared, BadModule>;
 
 type ChangeKeys =
     fn(&mut Keyring, Address, &KeyChange, Timestamp) -> std::result::Result<(), BadKeyChange>;
-type Guard = fn(&mut Block, Address, &Motion, Option<u32>) -> Result<Verdict<GuardReceipt>>;
 
 /// How one version of the rules replaces the treasury modules of earlier releases.
 pub(crate) struct Succession {
@@ -65,8 +64,7 @@ pub(crate) struct Procedures {
     /// Gives a contract's line its turn anew, once its lock has lifted or a call in it has changed.
     /// It is told whether the first call of a lane has left.
     pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,
-    /// Records an officer's approval of a motion, or else their revocation.
-    pub(crate) guard: Guard,
+    pub(crate) orders: Orders,
     /// Makes a change of an account's keys, given the key that has signed it.
     pub(crate) change_keys: ChangeKeys,
 }
@@ -84,7 +82,7 @@ impl Procedures {
             accept,
             hold: release::hold,
             refile: queues::reopen,
-            guard: Block::guard,
+            orders: ORDERS,
             change_keys: Keyring::change,
         }
     }

@@ -5,7 +5,7 @@
 //! The exception is one whose key may not act for its sender, which touches nothing of the sender's
 //! but, in a frozen account, its nonce.
 
-use marrowgate_types::{Action, Address, Amount, Body, Hash, Nonce, Transaction, Units, encode};
+use marrowgate_types::{Action, Address, Amount, Body, Call, Hash, Nonce, Transaction, Units};
 
 use crate::engine::authority::Verdict;
 use crate::engine::bill::Bill;
@@ -100,7 +100,7 @@ impl Block {
                 self.deploy(body, code, reads, true)?
             }
             (None, &Action::ApproveUpgrade { contract, digest }) => {
-                self.approve_upgrade(body, contract, digest)?
+                (self.procedures.orders.approve_upgrade)(self, body, contract, digest)?
             }
             (
                 None,
@@ -109,12 +109,7 @@ impl Block {
                 | Action::Upgrade { call, .. },
             ) => {
                 self.fees += fee;
-                let now = (self.world.height, self.world.time);
-                let prepaid = Prepaid::new(transaction, call, bill.units, now);
-                let flags = Flags::default().with(Flags::SPONSORED, sponsored);
-                let with_code = Change::of(body, self.world.rulebook).map(|it| encode(&it));
-                let input = with_code.as_ref().unwrap_or(&call.input);
-                return (self.procedures.hold)(self, prepaid, flags, input);
+                return self.hold_call(transaction, call, bill.units, sponsored);
             }
             (None, &Action::Cancel { nonce: named }) => {
                 let ended = self.interrupt(sender, named, Cause::Cancelled { by: id })?;
@@ -136,7 +131,7 @@ impl Block {
             }
             (None, Action::Keys(change)) => self.change_keys(body, change)?.map_err(Cause::Keys),
             (None, Action::Guard { motion, approval }) => {
-                (self.procedures.guard)(self, sender, motion, *approval)?
+                (self.procedures.orders.guard)(self, body, motion, *approval)?
                     .map(|it| kind = Some(Kind::Guard(it.into())))
             }
             (None, Action::Change(step)) => {
@@ -164,6 +159,23 @@ impl Block {
             kind,
         });
         Ok(())
+    }
+
+    /// Runs or parks a call that has been paid for.
+    fn hold_call(
+        &mut self,
+        transaction: &Transaction,
+        call: &Call,
+        units: Units,
+        sponsored: bool,
+    ) -> Result<()> {
+        let (body, now) = (transaction.body(), (self.world.height, self.world.time));
+        let prepaid = Prepaid::new(transaction, call, units, now);
+        let flags = Flags::default().with(Flags::SPONSORED, sponsored);
+        let send_upgrade = self.procedures.orders.send_upgrade;
+        let with_code =
+            Change::of(&body.action).map(|it| send_upgrade(self, body, it)).transpose()?;
+        (self.procedures.hold)(self, prepaid, flags, with_code.as_ref().unwrap_or(&call.input))
     }
 
     /// Takes a fee from the sponsor, or else as much of it as the sender has. Gives what it took, and
@@ -243,7 +255,7 @@ impl Block {
         if let Some(at) = body.expires.filter(|&at| self.world.time > at) {
             return Ok(Some(Cause::Expired { at }));
         }
-        if let Some(cause) = self.overtaken(body)? {
+        if let Some(cause) = (self.procedures.orders.judge)(self, body)? {
             return Ok(Some(cause));
         }
         let Some(debits) = bill.debits else { return Ok(Some(Cause::AmountOverflow)) };
@@ -358,6 +370,7 @@ impl Block {
         if named != own && self.world.accounts.nonce(sender, named)? == NonceUse::Used {
             return Ok(Err(Cause::NothingToCancel));
         }
+        (self.procedures.orders.cancel_nonce)(self, sender)?;
         self.world.accounts.use_nonce(sender, named).map(Ok)
     }
 

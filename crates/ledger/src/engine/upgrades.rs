@@ -6,47 +6,44 @@
 //! It lands only in the term in which it began.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{APPROVAL_MS, Action, Address, Body, Call, Hash, Timestamp};
+use marrowgate_types::{Action, Address, Hash};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
 use crate::engine::procedures::Declared;
 use crate::failure::BadUpgrade;
-use crate::rules::Rulebook;
-use crate::world::boards::signed_at;
 use crate::world::contracts::Code;
 use crate::world::prepaid::Prepaid;
-use crate::world::table::Tail;
 use crate::world::terms::{Board, declared_types};
-use crate::world::upgrades::Approval;
 use crate::{Cause, Entry, Fault, Result};
 
 /// What an upgrade has in place of a call's input, until it begins.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Change {
-    replaces: Hash,
-    code: Vec<u8>,
+pub(crate) struct Change {
+    pub(crate) replaces: Hash,
+    pub(crate) code: Vec<u8>,
     /// The migration's.
-    pub(super) input: Vec<u8>,
-    /// Its date, if it has one and the rules have terms.
-    signed: Tail<Timestamp>,
+    pub(crate) input: Vec<u8>,
 }
 
 impl Change {
-    pub(super) fn of(body: &Body, rulebook: &Rulebook) -> Option<Self> {
-        let Action::Upgrade { call, replaces, code, .. } = &body.action else { return None };
-        let signed = Tail(body.expires.filter(|_| rulebook.has_terms).map(signed_at));
-        Some(Self { replaces: *replaces, code: code.clone(), input: call.input.clone(), signed })
+    pub(crate) fn of(action: &Action) -> Option<Self> {
+        let Action::Upgrade { call, replaces, code, .. } = action else { return None };
+        Some(Self { replaces: *replaces, code: code.clone(), input: call.input.clone() })
     }
 }
 
-fn refusal<T>(why: BadUpgrade) -> Result<Verdict<T>> {
+pub(crate) fn refusal<T>(why: BadUpgrade) -> Result<Verdict<T>> {
     Ok(Err(Cause::CannotUpgrade(why)))
 }
 
 impl Block {
     /// Those who may upgrade a contract, provided that `sender` is one of them.
-    fn upgraders(&mut self, sender: Address, contract: Address) -> Result<Verdict<Board>> {
+    pub(crate) fn upgraders(
+        &mut self,
+        sender: Address,
+        contract: Address,
+    ) -> Result<Verdict<Board>> {
         let board = self.convene(sender, contract)?;
         if board.is_ok() && !self.world.contract(contract)?.traits.is_upgradable {
             return refusal(BadUpgrade::Immutable);
@@ -54,83 +51,27 @@ impl Block {
         Ok(board)
     }
 
-    /// Replaces the sender's approval. Before there were terms, it drops those of former members too.
-    pub(crate) fn approve_upgrade(
-        &mut self,
-        &Body { sender: member, expires, .. }: &Body,
-        contract: Address,
-        digest: Option<Hash>,
-    ) -> Result<Verdict> {
-        let board = match self.upgraders(member, contract)? {
-            Ok(board) => board,
-            Err(cause) => return Ok(Err(cause)),
-        };
-        let (now, has_terms) = (self.world.time, self.world.rulebook.has_terms);
-        let (mut until, row) = (now.after_ms(APPROVAL_MS), self.world.contract_mut(contract)?);
-        if has_terms {
-            until = expires.map_or(until, |it| it.min(until));
-            let own = row.traits.approvals.iter().find(|it| it.member == member);
-            if let Some(later) = own.filter(|it| digest.is_some() && it.until > until) {
-                return Ok((digest == Some(later.digest)).then_some(()).ok_or(Cause::Overtaken));
-            }
-            if digest.is_none() || own.is_some_and(|it| Some(it.digest) != digest) {
-                let withdrawals = &mut row.board_log_mut().withdrawals;
-                withdrawals.retain(|it| it.0 != member);
-                withdrawals.push((member, now));
-            }
-        }
-        let approvals = &mut row.traits.approvals;
-        approvals
-            .retain(|it| it.member != member && (has_terms || board.members.contains(&it.member)));
-        approvals.extend(digest.map(|digest| Approval { member, digest, until }));
-        Ok(Ok(()))
-    }
-
-    /// The new code of an upgrade that may begin now. Sending it counts as the sender's approval.
+    /// The new code of a waiting upgrade and its migration's input, if it may begin now.
     pub(super) fn judge_upgrade(
         &mut self,
         call: &Prepaid,
-        Change { replaces, code, input, signed: Tail(dated) }: &Change,
-    ) -> Result<Verdict<Code>> {
-        let &Prepaid { sender, contract, value, max_units, tip, .. } = call;
-        let Board { members, threshold, .. } = match self.upgraders(sender, contract)? {
+        stored: &[u8],
+    ) -> Result<Verdict<(Code, Vec<u8>)>> {
+        let (contract, rulebook) = (call.contract, self.world.rulebook);
+        let board = match self.upgraders(call.sender, contract)? {
             Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
         };
-        let signed = dated.map_or(call.held_at, |it| it.min(call.held_at));
-        let is_in_term = self.world.term(contract)?.is_none_or(|it| it.includes(signed, threshold));
-        if !is_in_term || self.has_withdrawn(sender, contract, signed)? {
-            return Ok(Err(Cause::Overtaken));
-        }
-        let (now, rulebook) = (self.world.time, self.world.rulebook);
-        let (row, new) = (self.world.contract(contract)?, Code::new(self.ledger.store(), code)?);
-        if *replaces != row.code.hash {
-            return refusal(BadUpgrade::Superseded);
-        }
-        let (method, input) = (call.method.clone(), input.to_vec());
-        let digest = Call { contract, method, input, value, max_units, tip }
-            .upgrade_digest(row.code.hash, new.hash);
-        // One with no date may be meant to follow another that was ahead of it in line.
-        if rulebook.has_terms && self.prefers_another(sender, contract, digest, signed)?
-            || dated.is_some() && self.has_settled(contract, signed)?
-        {
-            return Ok(Err(Cause::Overtaken));
-        }
-        let row = self.world.contract(contract)?;
-        let others = row.traits.approvals.iter().filter(|it| {
-            it.digest == digest
-                && now <= it.until
-                && it.member != sender
-                && members.contains(&it.member)
-        });
-        let approvals = u8::try_from(1 + others.count()).unwrap_or(u8::MAX);
-        if approvals < threshold {
-            return refusal(BadUpgrade::NotApproved { approvals, threshold });
-        }
+        let Change { code, input, .. } =
+            match (self.procedures.orders.begin_upgrade)(self, call, &board, stored)? {
+                Ok(change) => change,
+                Err(cause) => return Ok(Err(cause)),
+            };
+        let (row, new) = (self.world.contract(contract)?, Code::new(self.ledger.store(), &code)?);
         self.effort.spend_on_loading(new.bytes);
         let accept = self.procedures.accept;
         let Ok(Declared { standing, is_callable, .. }) =
-            accept(self.ledger.modules(), rulebook, code, contract, row.deployer)
+            accept(self.ledger.modules(), rulebook, &code, contract, row.deployer)
         else {
             return Ok(Err(Cause::BadModule));
         };
@@ -143,7 +84,29 @@ impl Block {
         if let Some(term) = self.world.term(contract)? {
             self.world.contract_mut(contract)?.board_log_mut().upgraded_in = Some(term);
         }
-        Ok(Ok(new))
+        Ok(Ok((new, input)))
+    }
+
+    /// Whether the sender and the others who approve the upgrade with this digest are enough.
+    pub(crate) fn count_approvals(
+        &mut self,
+        &Prepaid { sender, contract, .. }: &Prepaid,
+        board: &Board,
+        digest: Hash,
+    ) -> Result<Verdict> {
+        let (now, row) = (self.world.time, self.world.contract(contract)?);
+        let others = row.traits.approvals.iter().filter(|it| {
+            it.digest == digest
+                && now <= it.until
+                && it.member != sender
+                && board.members.contains(&it.member)
+        });
+        let (approvals, threshold) =
+            (u8::try_from(1 + others.count()).unwrap_or(u8::MAX), board.threshold);
+        if approvals < threshold {
+            return refusal(BadUpgrade::NotApproved { approvals, threshold });
+        }
+        Ok(Ok(()))
     }
 
     /// Whether the authority has changed since an upgrade began.
@@ -165,7 +128,7 @@ impl Block {
             false => self.outcome.receipts.len() as u32,
         };
         let place = (self.world.height, position);
-        self.settle_upgrade(call.contract)?;
+        (self.procedures.orders.settle_upgrade)(self, call.contract)?;
         let (now, row) = (self.world.time, self.world.contract_mut(call.contract)?);
         let replaced = std::mem::replace(&mut row.code, code);
         row.past.add(place, (call.id, entry == Entry::Updated), &replaced)?;

@@ -8,3 +8,5 @@ pub(crate) mod rules2;
 pub(crate) mod rules3;
 pub(crate) mod rules4_keys;
 pub(crate) mod rules4_motions;
+mod rules5_motions;
+pub(crate) mod rules5_orders;

@@ -18,7 +18,12 @@ const FOLD: u64 = 25_000;
 const LEAST_FOLDED: u64 = 4_096;
 
 pub(crate) const fn procedures(succession: Succession) -> Procedures {
-    Procedures { ahead, finish, ..Procedures::with(succession) }
+    Procedures {
+        ahead,
+        finish,
+        orders: super::rules4_motions::ORDERS,
+        ..Procedures::with(succession)
+    }
 }
 
 fn ahead(block: &mut Block) -> Result<()> {

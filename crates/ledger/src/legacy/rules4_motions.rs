@@ -3,17 +3,22 @@
 //! An approval counts for as long as its officer is on the board, and a revocation is of one motion.
 //! A batch of invitations dates from its last approval, and a take-back looks only at the batch that it names.
 
-use marrowgate_types::{Address, Motion};
+use marrowgate_types::{Body, Motion};
 
+use super::rules5_motions::date_of;
+use super::rules5_orders;
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
+use crate::engine::orders::Orders;
 use crate::world::guardians::Decision;
 use crate::world::guardians::motions::Termless;
 use crate::{BadKeyChange, Cause, GuardReceipt, Result};
 
-pub(crate) fn guard(
+pub(crate) const ORDERS: Orders = Orders { guard, ..rules5_orders::ORDERS };
+
+fn guard(
     block: &mut Block,
-    sender: Address,
+    &Body { sender, .. }: &Body,
     motion: &Motion,
     approval: Option<u32>,
 ) -> Result<Verdict<GuardReceipt>> {
@@ -45,7 +50,7 @@ pub(crate) fn guard(
     let row = if receipt.is_done { Decision::Done } else { Decision::Termless(open) };
     *block.world.guardians.motion(motion)? = Some(row);
     if receipt.is_done {
-        receipt.moved = block.carry_out(motion)?;
+        receipt.moved = block.carry_out(motion, date_of(&block.world, motion))?;
     }
     Ok(Ok(receipt))
 }

@@ -10,7 +10,7 @@ use marrowgate_types::{
 use crate::engine::bill::Bill;
 use crate::rules::Rulebook;
 use crate::world::World;
-use crate::{BadModule, Denial, Obstacle, Result, State};
+use crate::{BadModule, Cause, Denial, Obstacle, Result, State};
 
 /// Why a transaction would do nothing, or fail before its action ran. Amounts are in base units.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -40,9 +40,11 @@ pub enum Refusal {
     #[error("{0}")]
     Denied(Denial),
     #[error(
-        "this chain's rules do not have that action yet: its producers must first move it to later ones"
+        "this chain's rules do not have that action or field yet: its producers must first move it to later ones"
     )]
     NotInRules,
+    #[error("{}", Cause::NoBasis)]
+    NoBasis,
 }
 
 /// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
@@ -201,6 +203,10 @@ impl Admission {
         }
         if let Some(at) = body.expires.filter(|&at| now > at) {
             return Ok(Err(Refusal::Expired { at }));
+        }
+        let has_basis = body.conditions.basis.and(body.expires).is_some();
+        if rulebook.has_conditions && body.action.is_order() && !has_basis {
+            return Ok(Err(Refusal::NoBasis));
         }
         if let Action::Change(step) = &body.action {
             if let ChangeStep::Propose { change, .. } = step

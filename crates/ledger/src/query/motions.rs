@@ -1,10 +1,10 @@
 //! What a state says about the motions before a guardian's board.
 
-use marrowgate_types::{Address, Hash, Motion, Timestamp};
+use marrowgate_types::{Action, Address, Basis, Hash, Motion, Timestamp};
 
 use crate::world::World;
 use crate::world::boards::Term;
-use crate::world::guardians::motions::{Basis, OrderId, Termless, motion_name};
+use crate::world::guardians::motions::{Mark, OrderId, Termless, motion_name};
 use crate::world::guardians::{Decision, FeeAllowance};
 use crate::{BadKeyChange, Result, State};
 
@@ -81,6 +81,9 @@ impl Present {
         let mut open = match row {
             _ if self.world.guardians.is_done(&row)? => return Ok(None),
             Decision::Pending(pending) if Some(pending.term) == self.term => {
+                if self.world.is_superseded(&pending)? {
+                    return Ok(None);
+                }
                 let (guardians, order) = (&mut self.world.guardians, OrderId::of(&pending.motion));
                 let approvers = guardians.approvers(&pending)?;
                 let last = |&officer| Ok((officer, guardians.last_revocation(order, officer)?));
@@ -97,13 +100,18 @@ impl Present {
         };
         open.revocations.retain(|&(_, number)| number > 0);
         open.obstacle = self.world.obstacle(&open.motion)?;
-        let has_lapsed =
-            self.world.time > open.motion.until || self.world.is_overtaken(&open.motion)?;
-        Ok((!has_lapsed).then_some(open))
+        Ok((self.world.time <= open.motion.until).then_some(open))
     }
 }
 
 impl State {
+    /// What an order of `signer`'s names if they sign it now. Any other action has none, and nor has any
+    /// before rules 6.
+    pub fn basis(&self, signer: Address, action: &Action) -> Result<Option<Basis>> {
+        let mut world = self.current_world()?;
+        if world.rulebook.has_conditions { world.basis(signer, action) } else { Ok(None) }
+    }
+
     /// A contract as the guardian of its members' accounts, with its motions from `from` on.
     pub fn guardian(&self, contract: Address, from: Option<Hash>) -> Result<Guardian> {
         let (mut present, sponsor) =
@@ -120,7 +128,7 @@ impl State {
         }
         let Present { world: World { mut guardians, .. }, officers, term } = present;
         let bases = term.map(|term| {
-            let basis = |it| Ok((it, Basis::new(term, guardians.revocations(sponsor, it)?).0));
+            let basis = |it| Ok((it, Mark::new(term, guardians.revocations(sponsor, it)?).0));
             officers.into_iter().map(basis).collect::<Result<_>>()
         });
         let allowance = guardians.allowance(sponsor, self.params())?;

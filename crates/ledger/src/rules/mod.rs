@@ -150,7 +150,7 @@ const FIFTH: Rulebook = Rulebook {
     ..FOURTH
 };
 
-const SIXTH: Rulebook = Rulebook { rules: Rules::SIXTH, ..FIFTH };
+const SIXTH: Rulebook = Rulebook { rules: Rules::SIXTH, has_conditions: true, ..FIFTH };
 
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]

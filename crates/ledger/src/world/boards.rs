@@ -2,8 +2,7 @@
 //!
 //! A *term* lasts from one change of an authority's holder, members or threshold to the next. Every
 //! approval that the ledger counts belongs to one term. No term of a watched board comes twice, even if the
-//! board itself returns. An approval's expiry [dates](signed_at) it, so one that arrives late is not taken
-//! for one of a later term.
+//! board itself returns.
 //!
 //! A board lies in a contract's storage, so the ledger compares it before and after each call that
 //! lands there. That is done for the board which the contract itself declares, and for each *lent*
@@ -11,7 +10,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Tree;
-use marrowgate_types::{APPROVAL_MS, Address, Hash, Timestamp, encode};
+use marrowgate_types::{APPROVAL_MS, Address, Hash, Timestamp, encode, json_number};
 
 use crate::Result;
 use crate::world::World;
@@ -22,7 +21,7 @@ use crate::world::terms::{Board, BoardPlace};
 /// Any more are known by their contents alone, so their terms return if the very same board does.
 const MAX_LENT_BOARDS: usize = 8;
 
-/// The chain's time when an approval that lasts `until` then was signed.
+/// The chain's time when an approval that lasts `until` then was signed, as rules 5 reckon.
 pub(crate) fn signed_at(until: Timestamp) -> Timestamp {
     Timestamp(until.0.saturating_sub(APPROVAL_MS))
 }
@@ -79,7 +78,7 @@ pub(crate) struct BoardLog {
     /// Those of the board that it both declares and keeps.
     own: Changes,
     lent: Vec<(BoardPlace, Changes)>,
-    /// When each member last withdrew an approval to upgrade it, or replaced one.
+    /// Only rules 5 keep this and the next two. When each member last withdrew an approval to upgrade it, or replaced one.
     pub(crate) withdrawals: Vec<(Address, Timestamp)>,
     /// The digest and the date of the latest upgrade of it that each member has sent, whatever came of that.
     /// Their cancel of a waiting upgrade takes its place, with a digest of zero.
@@ -203,6 +202,16 @@ impl World {
         let first = self.guardians.last_move()?.map_or(Timestamp::ZERO, |it| it.time.after_ms(1));
         let began = all.iter().fold(first, |began, it| began.max(it.last));
         Ok(Some(Term { counts: all.map(|it| it.count), unwatched, began }))
+    }
+
+    /// What a basis names as that term. It covers the board, whose changes before its first order nobody has
+    /// counted, and has few enough bits to be a number in JSON.
+    pub(crate) fn term_number(&mut self, contract: Address) -> Result<u64> {
+        let holder = self.authority(contract)?;
+        let (Board { members, threshold, .. }, term) =
+            (self.deciders(holder)?, self.term(contract)?);
+        let Hash(hash) = Hash::of(&encode(&(term, members, threshold)));
+        Ok(u64::from_be_bytes(hash.as_chunks().0[0]) % json_number::FIRST_AS_TEXT)
     }
 
     /// Whether the approvals to upgrade a contract, and to stop its computation, are of the present term.

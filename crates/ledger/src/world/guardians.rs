@@ -4,6 +4,7 @@
 //! and its invitation without knowing the guardian.
 
 pub(crate) mod catch_up;
+pub(crate) mod counters;
 pub(crate) mod invited;
 pub(crate) mod motions;
 
@@ -70,6 +71,8 @@ pub(crate) enum Decision {
     /// The row at which catching up goes on.
     Unread(Key),
     Move(Move),
+    /// The hash of an order.
+    Order(Hash),
 }
 plain_row!(Decision);
 
@@ -94,6 +97,9 @@ enum Subject {
     Move,
     /// When the order that set the allowance was signed.
     AllowanceDate,
+    Counter,
+    /// The order about one subject that an officer approved last.
+    Choice,
 }
 
 /// The part of a member's address that is before its number.

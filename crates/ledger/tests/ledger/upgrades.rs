@@ -3,8 +3,7 @@
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{BadUpgrade, Cause, Status};
 use marrowgate_types::{
-    APPROVAL_MS, Action, Address, Body, Call, Fuel, Hash, MAX_EXTENSIONS, Params, Rules, Signature,
-    Transaction, TxId, encode,
+    Action, Address, Call, Fuel, Hash, MAX_EXTENSIONS, Params, Rules, TxId, encode,
 };
 
 use crate::puppet::*;
@@ -55,7 +54,9 @@ fn the_code_and_the_writes_land_in_one_block_and_waiting_calls_run_the_new_code(
     let cut =
         chain.clone().call_with_cuts(alice(), action.clone(), std::iter::repeat(Fuel(77_777)));
     let earlier = (chain.call(bob(), script().on(contract)).id, chain.state().height());
-    let (id, again) = (chain.send(alice(), action.clone()), chain.send(alice(), action));
+    let id = chain.send(alice(), action.clone());
+    chain.block();
+    let again = chain.send(alice(), action);
     let waiting = send(&mut chain, bob(), script().get(0, b"key").on(contract));
     while chain.receipt(id).is_none_or(|it| !it.ended()) {
         assert_eq!(code_hash(&chain, contract), Hash::of(&version(1, false)));
@@ -161,19 +162,14 @@ fn a_board_must_approve_the_very_upgrade_and_its_approvals_lapse() {
 
     let (call, boardless) = (script().on(contract), version(3, false));
     let digest = call.upgrade_digest(code_hash(&chain, contract), Hash::of(&boardless));
-    // One with no date could be from before the upgrade.
-    assert_eq!(*cause(&chain.call(bob(), approval(Some(digest)))), Cause::Overtaken);
-    let body = chain.transaction(bob(), approval(Some(digest))).body().clone();
-    let expires = Some(chain.state().time().after_ms(APPROVAL_MS));
-    chain.submit(Transaction::new(Body { expires, ..body }, Signature::ZERO).unwrap());
-    chain.block();
+    chain.call(bob(), approval(Some(digest)));
     let action = upgrade(&chain, call, boardless);
     assert_refused(&mut chain, alice(), &action, BadUpgrade::DropsBoard);
 }
 
 #[test]
 fn each_of_many_upgrades_in_one_block_is_known_by_its_own_code() {
-    for (rules, is_right) in [(Rules::CURRENT, true), (Rules::FOURTH, false)] {
+    for (rules, is_right) in [(Rules::FIFTH, true), (Rules::FOURTH, false)] {
         let mut chain = funded_under(rules, Params { block_time_ms: 200, ..Params::default() });
         chain.extensions = MAX_EXTENSIONS;
         let contract = chain.deploy_upgradable(alice(), &padded(0), &[]);

@@ -45,6 +45,8 @@ pub(super) struct Money {
     /// The code that each worker has, and that each open upgrade replaces and brings.
     codes: BTreeMap<Address, Hash>,
     upgrades: BTreeMap<TxId, (Hash, Hash)>,
+    /// Of each contract's open upgrades, the last to name a basis, unless another has since been ended or has landed.
+    wanted: BTreeMap<Address, TxId>,
     are_upgradable: bool,
     pub(super) dividends: BTreeSet<String>,
     /// The dividends that a cancel or a stop has ended before they began. They must lapse.
@@ -75,6 +77,7 @@ impl Money {
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
             codes: (0..setup.workers).map(|at| (Setup::worker(at), Hash::of(&CODE))).collect(),
             upgrades: BTreeMap::new(),
+            wanted: BTreeMap::new(),
             are_upgradable: setup.rules >= Rules::FOURTH,
             dividends: BTreeSet::new(),
             lapsing: BTreeSet::new(),
@@ -202,6 +205,7 @@ impl Money {
                 self.open.insert(receipt.id, call.clone());
                 if let Action::Upgrade { replaces, code, .. } = action {
                     self.upgrades.insert(receipt.id, (*replaces, Hash::of(code)));
+                    self.wanted.extend(body.conditions.basis.map(|_| (call.contract, receipt.id)));
                 }
                 self.calls.insert((body.sender, body.nonce), receipt.id);
                 for (payee, _) in self.credits(call) {
@@ -273,6 +277,14 @@ impl Money {
         let (id, cause) = (receipt.id, receipt.failure().map(|failure| &failure.cause));
         self.running.remove(&id);
         let upgrade = self.upgrades.remove(&id);
+        if cause == Some(&Cause::Overtaken) {
+            let is_due = upgrade.is_some() && self.wanted.get(&call.contract) != Some(&id);
+            demand!(is_due, P2Landing, "nothing has overtaken {id}");
+            return Ok(());
+        }
+        if upgrade.is_some() && cause.is_none_or(Cause::is_interruption) {
+            self.wanted.remove(&call.contract);
+        }
         let must_lapse = self.lapsing.remove(&id)
             && dividend(call).is_some_and(|order| !self.dividends.contains(&order.id));
         if cause

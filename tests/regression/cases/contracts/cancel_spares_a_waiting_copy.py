@@ -25,13 +25,16 @@ def send(signed: Signed, *states: str) -> Signed:
 
 lock = send(owner.sign(call(contract, "main", units=10**8)), "running")
 expires = net.block(net.height())[1]["time"] + 30 * 86_400_000
-late, again = (owner.sign(upgrade(contract, FIRST, MISTAKE), expires=expires) for _ in range(2))
+held, again = (owner.sign(upgrade(contract, FIRST, MISTAKE), expires=expires) for _ in range(2))
 send(again, "waiting")
+# Under rules 6 the first fails on arrival, so only a copy that is signed now can wait too.
+late = owner.sign(upgrade(contract, FIRST, MISTAKE), expires=expires)
 if not CONTROL:
+    send(held, "waiting", "failed")
     send(late, "waiting")
 assert owner.do(cancel(again[1]["nonce"]))["status"] == "succeeded"
 if CONTROL:
     send(late, "waiting", "failed")
 owner.do(cancel(lock[1]["nonce"]))
-say("the late copy has", status := net.ended(late[0])["status"])
-verdict(status == "succeeded", "the upgrade that was cancelled has landed", "it stays cancelled")
+say("the copies have", ends := [net.ended(it[0])["status"] for it in ([late] if CONTROL else [held, late])])
+verdict("succeeded" in ends, "the upgrade that was cancelled has landed", "it stays cancelled")

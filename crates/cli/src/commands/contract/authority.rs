@@ -2,12 +2,12 @@
 //! steward may do. All work while the contract is locked.
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_client::api::{JsonAction, Level, TransactionInfo};
+use marrowgate_client::api::{JsonAction, Level};
 use marrowgate_types::{Action, Address, Rules, TxId};
 use serde_json::json;
 
 use crate::Global;
-use crate::send::{Session, Until, WaitArgs};
+use crate::send::{Session, WaitArgs};
 
 #[derive(clap::Args)]
 pub(super) struct Stop {
@@ -59,28 +59,13 @@ pub(super) async fn stop(args: Stop, global: &Global) -> anyhow::Result<()> {
     stop_computation(&session, args.address, computation).await
 }
 
-/// Sends a board member's word on a contract, dated by the chain's time.
-pub(super) async fn send_approval(
-    session: &Session<'_>,
-    contract: Address,
-    action: Action,
-) -> anyhow::Result<TransactionInfo> {
-    let now = session.client.at(Level::Confirmed).guardian(contract).await?.time;
-    let until = match session.wait().level {
-        _ if session.is_hasty() => Until::None,
-        Level::Confirmed => Until::Confirmed,
-        Level::Final => Until::Final,
-    };
-    session.send_until(session.signer.sign_approval(now, action)?, until).await
-}
-
 /// Asks that a computation be ended, and says whether enough of its contract's authority have.
 pub(crate) async fn stop_computation(
     session: &Session<'_>,
     contract: Address,
     computation: TxId,
 ) -> anyhow::Result<()> {
-    let info = send_approval(session, contract, Action::Stop { contract, computation }).await?;
+    let info = session.send(Action::Stop { contract, computation }).await?;
     let stopped = info.stop.as_ref().map(|count| count.approvals >= count.threshold);
     session.report(&info, json!({ "stopped": stopped }))
 }

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_abi::{Interface, PastMigrations, declares_board, migration};
-use marrowgate_client::Client;
 use marrowgate_client::api::{Bytes, ContractInfo, ErrorCode, Level, Upgraders};
+use marrowgate_client::{Client, Wait};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, MAX_MEMORY_MIB, Rules, Units};
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
-use super::authority::send_approval;
 use super::{parse_arguments, read_module, storage};
 use crate::Global;
 use crate::send::{CallArgs, Session, WaitArgs};
@@ -71,8 +70,18 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
     let replaces = Hash::of(&old);
     let owes_authority = declares_board(&code)? && info.authority != Some(contract);
     if code_hash == replaces {
+        // This may correct an upgrade that waits, or is still on its way.
+        let withdraws = upgraders(&info, me).is_ok() && latest.chain().await?.rules >= Rules::SIXTH;
+        if withdraws {
+            let sent = session.send(Action::ApproveUpgrade { contract, digest: None }).await?;
+            sent.failure
+                .map_or(Ok(()), |why| bail!("an upgrade of yours may still land: {why}"))?;
+        }
         let text = match owes_authority && empower_board(&session, contract).await? {
             true => "The contract has this code already, and its board now holds the authority.",
+            false if withdraws => {
+                "The contract has this code already, so nothing was sent but a withdrawal of any other upgrade of yours."
+            }
             false => "The contract has this code already, so nothing was sent.",
         };
         await_code(&session, contract, code_hash).await?;
@@ -97,7 +106,7 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
     let action = session.prepare(action, &args.units).await?;
     if approvals(board) < board.threshold.into() {
         let approval = Action::ApproveUpgrade { contract, digest: Some(digest) };
-        let sent = send_approval(&session, contract, approval).await?;
+        let sent = session.send(approval).await?;
         // Another member may have approved at the same time.
         let info = latest.contract(contract).await?;
         let board = upgraders(&info, me)?;
@@ -109,8 +118,13 @@ pub(super) async fn run(args: Upgrade, global: &Global) -> anyhow::Result<()> {
             let json = json!({ "upgraded": false, "approvals": approvals, "threshold": threshold, "digest": digest });
             return session.report_as(&sent, json, text);
         }
+        // The upgrade must name the turn that follows the approval's.
+        session
+            .client
+            .wait(sent.id, Wait { level: Level::Confirmed, ..session.wait() }, |_| ())
+            .await?;
     }
-    let mut sent = send_approval(&session, contract, action).await?;
+    let mut sent = session.send(action).await?;
     if owes_authority {
         sent = session.client.wait(sent.id, session.wait(), |_| ()).await?;
         if sent.failure.is_none() {

@@ -124,7 +124,7 @@ impl<'a> Board<'a> {
         Ok((sent.id, count_of(&sent)?))
     }
 
-    /// Approves any number of orders. The other officers approve them by the same command.
+    /// Approves any number of orders, no two of which have the same subject. The other officers approve them by the same command.
     pub(super) async fn propose_all(&self, orders: Vec<Order>) -> anyhow::Result<Notes> {
         if let [order] = &orders[..] {
             return self.propose(order.clone()).await;
@@ -133,7 +133,9 @@ impl<'a> Board<'a> {
         let mut transactions = Vec::new();
         for motion in orders.into_iter().map(|order| agenda.motion(order, self.now)) {
             let approval = Some(self.basis(&agenda, &motion).await?);
-            transactions.push(session.signer.sign(Action::Guard { motion, approval })?);
+            transactions.push(
+                session.client.sign(&session.signer, Action::Guard { motion, approval }).await?,
+            );
         }
         let (mut taken_back, mut is_done) = (Amount::ZERO, true);
         for outcome in session.client.send_all(&transactions, session.wait(), drop).await? {

@@ -62,6 +62,10 @@ async fn every_documented_route_answers_as_documented() {
             "transactions" => json!(sent),
             "outcomes" => json!({ "ids": [counted.id, waiting.id, "0".repeat(64)] }),
             "balances" => json!({ "addresses": [contract] }),
+            "basis" => json!({
+                "sender": counted.sender,
+                "action": { "type": "stop", "contract": contract, "computation": running.id },
+            }),
             "view" => json!({ "method": "counter" }),
             "simulate" => json!({ "method": "count", "args": {}, "tip": "1" }),
             _ => panic!("this test has no request for {route}"),

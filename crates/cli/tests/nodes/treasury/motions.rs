@@ -1,7 +1,7 @@
 //! What the commands let a board's motions and a contract's authority do, under rules 4 and the current ones.
 
 use marrowgate_client::Signer;
-use marrowgate_types::{Motion, Order, Rules};
+use marrowgate_types::{Motion, Order, Rules, Transaction};
 
 use super::*;
 
@@ -21,11 +21,8 @@ fn under_both_rules(story: impl Fn(Office)) {
     }
 }
 
-fn send(office: &Office, key: &str, actions: Vec<Action>) {
-    let key = marrowgate_keyfile::read(&office.dir().join(key)).unwrap();
-    let signer = Signer::new(office.network.devnet.genesis().chain(), key);
-    let all = Vec::from_iter(actions.into_iter().map(|it| signer.sign(it).unwrap()));
-    block_on(office.network.client(0).send_all(&all, Wait::FINAL, drop)).unwrap();
+fn send(office: &Office, all: &[Transaction]) {
+    block_on(office.network.client(0).send_all(all, Wait::FINAL, drop)).unwrap();
 }
 
 impl Coop {
@@ -73,14 +70,24 @@ impl Coop {
     }
 
     /// What a command of Ann's would send now to propose each order.
-    fn signed(&self, orders: impl IntoIterator<Item = Order>) -> Vec<Action> {
+    fn signed(&self, orders: impl IntoIterator<Item = Order>) -> Vec<Transaction> {
         let guardian = block_on(self.office.network.client(0).guardian(self.register)).unwrap();
         let ann = self.office.address("ann");
         let basis = guardian.bases.iter().flatten().find(|it| it.0 == ann).map_or(0, |it| it.1);
         let until = guardian.time.after_ms(30 * 86_400_000);
         let motions =
             orders.into_iter().map(|order| Motion { guardian: self.register, until, order });
-        motions.map(|motion| Action::Guard { motion, approval: Some(basis) }).collect()
+        let key = marrowgate_keyfile::read(&self.office.dir().join("ann")).unwrap();
+        let signer = Signer::new(self.office.network.devnet.genesis().chain(), key);
+        let client = self.office.network.client(0);
+        let mut signed = Vec::new();
+        block_on(async {
+            for motion in motions {
+                let approval = Action::Guard { motion, approval: Some(basis) };
+                signed.push(client.sign(&signer, approval).await.unwrap());
+            }
+        });
+        signed
     }
 }
 
@@ -114,7 +121,7 @@ fn the_approval_of_an_earlier_run_of_a_revoked_command_does_not_count() {
             .signed([Order::ReplaceKeys { member: coop.account().as_member().unwrap().1, key }]);
         coop.office.prove("bob");
         coop.run("ann", &format!("revoke {}", coop.propose(&replacing)));
-        send(&coop.office, "ann", late);
+        send(&coop.office, &late);
         for listed in coop.run("bob", "proposals")["proposals"].as_array().unwrap() {
             let approval = format!("approve {}", listed["proposal"].as_str().unwrap());
             coop.refuses("bob", &approval, "has revoked");
@@ -164,8 +171,13 @@ fn a_take_back_that_awaits_approval_waits_for_a_later_link_even_a_void_one() {
 fn a_thousand_open_motions_hide_no_later_one() {
     under_both_rules(|office| {
         let coop = Coop::of(office);
-        let allowance = |amount| Order::SetAllowance { amount: Amount(amount), period_ms: 1 };
-        send(&coop.office, "ann", coop.signed((0..1_000).map(allowance)));
+        let key = coop.office.address("member");
+        send(
+            &coop.office,
+            &coop.signed((3..1_003).map(|member| Order::ReplaceKeys { member, key })),
+        );
+        let open = block_on(coop.office.network.client(0).guardian(coop.register)).unwrap();
+        assert_eq!(open.motions.len(), 1_000);
         coop.approve(&coop.propose("void 1"));
         coop.propose("void 2");
         assert_eq!(coop.run("bob", "void 2")["decision"], "done");

@@ -23,7 +23,7 @@ pub(crate) const PROCEDURES: Procedures = Procedures {
     first_run: |params| params.step_units,
     queue,
     change_keys: super::rules4_keys::change,
-    guard: super::rules4_motions::guard,
+    orders: super::rules4_motions::ORDERS,
     ahead,
     order: |transactions| transactions,
     finish,

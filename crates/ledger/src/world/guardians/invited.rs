@@ -17,11 +17,18 @@ const ROOT_BITS: u32 = 24;
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Proposed {
     pub(crate) height: Height,
-    /// When that motion was signed.
+    /// When that motion was signed, or from rules 6 on [its rank](Self::ranked).
     pub(crate) signed: Timestamp,
 }
 
-/// Orders batches by when they were signed, and then by their keys. Those of rules 4 have none.
+impl Proposed {
+    /// That of a motion which found its subject at `version`. It comes after every date of earlier rules.
+    pub(crate) fn ranked(height: Height, version: u32) -> Self {
+        Self { height, signed: Timestamp(u64::MAX - u64::from(u32::MAX - version)) }
+    }
+}
+
+/// Orders batches by when they were [proposed](Proposed::signed), and then by their keys. Those of rules 4 have none.
 pub(crate) type Rank = Option<(Timestamp, Address)>;
 
 /// The latest dates of the batches that cover an account, void ones included.

@@ -1,33 +1,35 @@
 //! A guardian's motions, and its officers' revocations.
 //!
 //! An officer who runs a command twice may put one order into two motions, so a revocation is of the
-//! order. Each officer's revocations are numbered. An approval names how many its officer had made,
-//! and a later revocation of its order voids it, whether it has arrived by then or not.
+//! order. Each officer's revocations are numbered. An approval has a *mark* of how many its officer had made,
+//! and a later revocation of its order voids it.
 //!
 //! Carrying an order out ends all its motions, and uses up its approvals as a revocation would.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Hash, Motion, Timestamp, encode};
 
+use super::counters::OrderSubject;
 use super::{Decision, Guardians, Key, Subject, key};
 use crate::Result;
 use crate::world::boards::Term;
+use crate::world::table::Tail;
 
 /// The number in an approval has its officer's revocations in this many low bits.
 const REVOCATION_BITS: u32 = 20;
 const MAX_REVOCATIONS: u32 = (1 << REVOCATION_BITS) - 1;
 
-/// What an officer had seen when they signed an approval: their own revocations, and above those a
-/// mark of the term. With the mark 0, its motion's date must show the term.
+/// An officer's revocations when they approved, and above those a tag of the term. Under rules 5 the officer
+/// signs it, and with the tag 0 the motion's date must show the term.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Basis(pub(crate) u32);
+pub(crate) struct Mark(pub(crate) u32);
 
-impl Basis {
+impl Mark {
     pub(crate) fn new(term: Term, revocations: u32) -> Self {
-        Self(Self::mark(term) << REVOCATION_BITS | revocations.min(MAX_REVOCATIONS))
+        Self(Self::tag(term) << REVOCATION_BITS | revocations.min(MAX_REVOCATIONS))
     }
 
-    fn mark(term: Term) -> u32 {
+    fn tag(term: Term) -> u32 {
         1 + (term.number() % u64::from(u32::MAX >> REVOCATION_BITS)) as u32
     }
 
@@ -36,7 +38,7 @@ impl Basis {
     }
 
     pub(crate) fn names(self, term: Term) -> bool {
-        self.0 >> REVOCATION_BITS == Self::mark(term)
+        self.0 >> REVOCATION_BITS == Self::tag(term)
     }
 
     pub(crate) fn revocations(self) -> u32 {
@@ -53,7 +55,9 @@ pub(crate) struct Pending {
     /// How often its order had been carried out before.
     pub(crate) round: u32,
     /// Each officer's last approval, which they may have revoked since.
-    pub(crate) approvals: Vec<(Address, Basis)>,
+    pub(crate) approvals: Vec<(Address, Mark)>,
+    /// That of its subject at its first approval. One that was proposed under rules 5 has none.
+    pub(crate) version: Tail<u32>,
 }
 
 /// The same as rules 4 store it. It lapses with the move to later rules.
@@ -116,7 +120,7 @@ impl Guardians {
         self.count(order.revocation(officer))
     }
 
-    fn count(&mut self, key: Key) -> Result<u32> {
+    pub(super) fn count(&mut self, key: Key) -> Result<u32> {
         Ok(if let Some(&Decision::Count(count)) = self.0.get(key)? { count } else { 0 })
     }
 
@@ -126,6 +130,18 @@ impl Guardians {
             self.0.set(key, Some(Decision::Count(count)));
         }
         Ok(())
+    }
+
+    /// Notes that an officer approves a motion, and revokes any other order about its subject that they approved before.
+    pub(crate) fn choose(&mut self, motion: &Motion, officer: Address) -> Result<()> {
+        let (order, name) = (OrderId::of(motion), (OrderSubject::of_motion(motion), officer));
+        let slot = self.0.slot(key(order.sponsor, Subject::Choice, Hash::of(&encode(&name)).0))?;
+        match slot.replace(Decision::Order(order.hash)) {
+            Some(Decision::Order(hash)) if hash != order.hash => {
+                self.revoke(OrderId { hash, ..order }, officer, 1)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// How often an order has been carried out.
@@ -147,15 +163,15 @@ impl Guardians {
         *self.motion(&pending.motion)? = Some(Decision::Done);
         self.0.set(order.rounds(), Some(Decision::Count(pending.round.wrapping_add(1))));
         // A program that names no term reads no count either, and could never give this order again.
-        let mut counted = pending.approvals.iter().filter(|(_, basis)| basis.names_a_term());
+        let mut counted = pending.approvals.iter().filter(|(_, mark)| mark.names_a_term());
         counted.try_for_each(|&(officer, _)| self.revoke(order, officer, 1))
     }
 
     /// Those who have approved a motion, and have not revoked its order since.
     pub(crate) fn approvers(&mut self, pending: &Pending) -> Result<Vec<Address>> {
         let (order, mut approvers) = (OrderId::of(&pending.motion), Vec::new());
-        for &(officer, basis) in &pending.approvals {
-            let stands = self.last_revocation(order, officer)? <= basis.revocations();
+        for &(officer, mark) in &pending.approvals {
+            let stands = self.last_revocation(order, officer)? <= mark.revocations();
             approvers.extend(stands.then_some(officer));
         }
         Ok(approvers)

@@ -2,8 +2,10 @@
 //!
 //! Each story is told under rules 4 too, which must keep their fault so that old blocks replay.
 
+mod intentions;
 mod late;
 mod model;
+mod turns;
 
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{BadKeyChange, BadUpgrade, Cause, Denial, Fate, Kind, Receipt, Status};
@@ -17,6 +19,8 @@ use crate::puppet::*;
 
 const DAY_MS: u64 = 86_400_000;
 const BOTH: [Rules; 2] = [Rules::FOURTH, Rules::CURRENT];
+/// For stories whose approvals carry a number of their own, as they did before rules 6.
+const NUMBERED: [Rules; 2] = [Rules::FOURTH, Rules::FIFTH];
 const ANN: u64 = 10;
 const BEN: u64 = 11;
 const CAT: u64 = 12;
@@ -56,7 +60,10 @@ impl Coop {
     }
 
     fn kept_by(keeper: &[u8], rules: Rules) -> Self {
-        let mut chain = chain_under(rules);
+        Self::on(chain_under(rules), keeper)
+    }
+
+    fn on(mut chain: Sandbox, keeper: &[u8]) -> Self {
         let keeper = chain.deploy(alice(), keeper, &[]);
         let fund = chain.deploy_upgradable(alice(), &with_board(1, false), &[keeper]);
         let mut coop = Self { chain, keeper, fund };
@@ -73,10 +80,10 @@ impl Coop {
         outcome(&mut self.chain, Sandbox::user(officer), action)
     }
 
-    /// A word on an upgrade or a stop, dated as the commands do.
+    /// An order as the commands sign it, which is not sent yet.
     fn dated(&mut self, officer: u64, action: Action) -> Transaction {
         let body = self.chain.transaction(Sandbox::user(officer), action).body().clone();
-        let expires = Some(self.later(0).after_ms(APPROVAL_MS));
+        let expires = body.expires.or(Some(self.later(0).after_ms(APPROVAL_MS)));
         // Nothing that the officer sends meanwhile takes this nonce.
         let nonce = Nonce(marrowgate_types::COUNTED_NONCES + self.chain.state().height().0);
         self.chain.block();
@@ -173,7 +180,7 @@ fn refused(why: BadKeyChange) -> Result<bool, Cause> {
 
 #[test]
 fn a_program_that_names_no_term_needs_enough_officers_and_its_order_is_carried_out_once() {
-    let mut coop = Coop::under(Rules::CURRENT);
+    let mut coop = Coop::under(Rules::FIFTH);
     let (sponsor, to) = (Address::of_member(coop.keeper, 0), Sandbox::user(99));
     let motion = coop.motion(Order::EmptySponsor { to });
     let say = |coop: &mut Coop, officer, approval| {
@@ -210,7 +217,7 @@ fn a_link_that_is_voided_while_its_batch_awaits_approval_stays_void() {
 
 #[test]
 fn a_revocation_voids_the_approvals_of_its_order_in_every_motion() {
-    let results = BOTH.map(Coop::under).map(|mut coop| {
+    let results = NUMBERED.map(Coop::under).map(|mut coop| {
         let early = coop.propose(new_key());
         let late = coop.motion(new_key());
         let copy = coop.sign(ANN, &late);
@@ -229,7 +236,7 @@ fn a_revocation_voids_the_approvals_of_its_order_in_every_motion() {
 
 #[test]
 fn an_approval_of_a_motion_lapses_with_its_board_for_good_wherever_it_is() {
-    let results = BOTH.map(Coop::under).map(|mut coop| {
+    let results = NUMBERED.map(Coop::under).map(|mut coop| {
         let recorded = coop.propose(new_key());
         let on_its_way = coop.sign(ANN, &coop.motion(new_key()));
         coop.seat(&[ANN, BEN, DAN]);
@@ -408,7 +415,7 @@ fn the_move_to_rules_5_lapses_approvals_and_keeps_revocations_voids_and_expiries
     let fates = |coop: &Coop| [&done, &invitation, &revoked, &never].map(|it| coop.fate(it));
     assert_eq!(fates(&coop), [Fate::Done, Fate::Pending, Fate::Revoked, Fate::Unknown]);
 
-    coop.chain.upgrade();
+    coop.chain.go_on_under(Rules::FIFTH);
     assert_eq!(coop.say(ANN, copy), refused(BadKeyChange::Revoked));
     assert_eq!(coop.approve(BEN, &invitation), refused(BadKeyChange::OtherTerm));
     assert_eq!(fates(&coop), [Fate::Done, Fate::Lapsed, Fate::Lapsed, Fate::Unknown]);
@@ -424,8 +431,9 @@ fn the_move_to_rules_5_lapses_approvals_and_keeps_revocations_voids_and_expiries
 #[test]
 fn every_motion_is_listed_and_found_however_many_there_are() {
     let mut coop = Coop::under(Rules::CURRENT);
-    let allowance = |amount| Order::SetAllowance { amount: Amount(amount), period_ms: 1 };
-    let motions = Vec::from_iter((0..10_050).map(|amount| coop.motion(allowance(amount))));
+    let Order::ReplaceKeys { key, .. } = new_key() else { unreachable!() };
+    let motions =
+        Vec::from_iter((2..10_052).map(|member| coop.motion(Order::ReplaceKeys { member, key })));
     let sent = Vec::from_iter(motions.into_iter().map(|motion| {
         coop.chain.send(Sandbox::user(ANN), Action::Guard { motion, approval: Some(0) })
     }));
@@ -466,7 +474,7 @@ fn many_approvals_in_one_block_catch_up_little_further_than_one() {
         let members = Vec::from_iter((1..=256).map(|it| (2 * it, 2 * it)));
         coop.carry_out(Order::Invite { inviter, members, expires, delay_ms: 0 });
     }
-    coop.chain.upgrade();
+    coop.chain.go_on_under(Rules::FIFTH);
     coop.chain.block();
     let word = coop.sign(ANN, &coop.motion(new_key()));
     let blocks = (0..3).map(|_| {
@@ -493,7 +501,7 @@ fn no_approval_that_was_signed_under_rules_4_counts_under_rules_5() {
     let of_a_motion = coop.sign(ANN, &coop.motion(new_key()));
     let [undated, _] = coop.upgrading(script());
     let dated = coop.dated(ANN, undated.clone());
-    coop.chain.upgrade();
+    coop.chain.go_on_under(Rules::FIFTH);
     assert_eq!(coop.say(ANN, of_a_motion), refused(BadKeyChange::OtherTerm));
     assert_eq!(coop.act(ANN, undated), Err(Cause::Overtaken));
     assert!(!coop.succeeds(dated));

@@ -79,7 +79,7 @@ fn chain_with(
 ) -> (Sandbox, [Address; CONTRACTS]) {
     let params =
         Params { block_time_ms: 100, block_units: Units(3_000), max_live: 10, ..Params::default() };
-    let mut chain = funded_under(Rules::CURRENT, params);
+    let mut chain = funded_under(Rules::FIFTH, params);
     [officer(), customer()].into_iter().for_each(|it| chain.fund(it, RICH));
     let contracts = deployers.map(|deployer| {
         let contract = chain.deploy_upgradable(deployer, &code(has_boards), &[]);

@@ -2,14 +2,16 @@
 
 use super::*;
 
+const DATED_AND_COUNTED: [Rules; 2] = [Rules::FIFTH, Rules::CURRENT];
+
 /// Locks the fund, and gives the stop that unlocks it.
-fn lock(coop: &mut Coop) -> Action {
+pub(super) fn lock(coop: &mut Coop) -> Action {
     let computation = send(&mut coop.chain, bob(), script().forever().on(coop.fund));
     coop.chain.block();
     Action::Stop { contract: coop.fund, computation }
 }
 
-fn both_say(coop: &mut Coop, word: &Action) {
+pub(super) fn both_say(coop: &mut Coop, word: &Action) {
     [ANN, BEN].into_iter().for_each(|officer| _ = coop.act(officer, word.clone()).unwrap());
 }
 
@@ -21,7 +23,7 @@ fn say_now(coop: &mut Coop, officer: u64, word: Action) -> bool {
 #[test]
 fn an_upgrade_in_line_yields_to_its_senders_word_in_the_same_block_or_the_next() {
     for (is_same_block, withdraws) in [(true, true), (true, false), (false, false)] {
-        let mut coop = Coop::under(Rules::CURRENT);
+        let mut coop = Coop::under(Rules::FIFTH);
         let ([approval, upgrade], contract) = (coop.upgrading(script()), coop.fund);
         let stop = lock(&mut coop);
         assert!(say_now(&mut coop, ANN, approval));
@@ -43,8 +45,10 @@ fn an_upgrade_in_line_yields_to_its_senders_word_in_the_same_block_or_the_next()
 
 #[test]
 fn no_word_counts_that_was_signed_before_an_upgrade_landed_or_was_stopped() {
-    for is_stopped in [false, true] {
-        let mut coop = Coop::under(Rules::CURRENT);
+    for (rules, is_stopped) in
+        DATED_AND_COUNTED.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut coop = Coop::under(rules);
         let [approval, upgrade] = coop.upgrading(script().idle(50_000));
         let copies = [coop.dated(ANN, approval.clone()), coop.dated(CAT, upgrade.clone())];
         assert!(say_now(&mut coop, ANN, approval.clone()));
@@ -66,19 +70,20 @@ fn no_word_counts_that_was_signed_before_an_upgrade_landed_or_was_stopped() {
 
 #[test]
 fn a_replacement_of_keys_ends_those_that_were_proposed_before_it() {
-    let mut coop = Coop::under(Rules::CURRENT);
-    let right = marrowgate_types::SecretKey::from_seed([6; 32]).address();
-    let mistake = coop.propose(new_key());
-    let late = coop.sign(BEN, &mistake);
-    coop.carry_out(Order::ReplaceKeys { member: 1, key: right });
-    assert_eq!(coop.say(BEN, late), Err(Cause::Overtaken));
-    assert_eq!(coop.fate(&mistake), Fate::Lapsed);
-    coop.carry_out(new_key());
+    for mut coop in DATED_AND_COUNTED.map(Coop::under) {
+        let right = marrowgate_types::SecretKey::from_seed([6; 32]).address();
+        let mistake = coop.propose(new_key());
+        let late = coop.sign(BEN, &mistake);
+        coop.carry_out(Order::ReplaceKeys { member: 1, key: right });
+        assert_eq!(coop.say(BEN, late), Err(Cause::Overtaken));
+        assert_eq!(coop.fate(&mistake), Fate::Lapsed);
+        coop.carry_out(new_key());
+    }
 }
 
 #[test]
 fn of_two_invitations_one_counts_wherever_their_ranges_meet_and_whenever_they_come() {
-    let mut coop = Coop::under(Rules::CURRENT);
+    let mut coop = Coop::under(Rules::FIFTH);
     let early = coop.motion(coop.invitation(1, (1, 9), 9));
     coop.chain.block();
     let twins = [2, 3].map(|batch| coop.motion(coop.invitation(batch, (5, 5), 9)));
@@ -96,40 +101,43 @@ fn of_two_invitations_one_counts_wherever_their_ranges_meet_and_whenever_they_co
 
 #[test]
 fn a_distant_expiry_does_not_carry_an_approval_past_its_withdrawal() {
-    let mut coop = Coop::under(Rules::CURRENT);
-    let [approval, _] = coop.upgrading(script());
-    let body = coop.dated(ANN, approval).body().clone();
-    let late =
-        Transaction::new(Body { expires: Some(Timestamp(1 << 47)), ..body }, Signature::ZERO);
-    coop.act(ANN, Action::ApproveUpgrade { contract: coop.fund, digest: None }).unwrap();
-    assert!(!coop.succeeds(late.unwrap()));
+    for mut coop in DATED_AND_COUNTED.map(Coop::under) {
+        let [approval, _] = coop.upgrading(script());
+        let body = coop.dated(ANN, approval).body().clone();
+        let late =
+            Transaction::new(Body { expires: Some(Timestamp(1 << 47)), ..body }, Signature::ZERO);
+        coop.act(ANN, Action::ApproveUpgrade { contract: coop.fund, digest: None }).unwrap();
+        assert!(!coop.succeeds(late.unwrap()));
+    }
 }
 
 #[test]
 fn a_late_copy_of_an_upgrade_or_its_approval_yields_to_the_one_sent_in_its_place_though_that_failed()
  {
-    let mut coop = Coop::under(Rules::CURRENT);
-    let [approval, mistake] = coop.upgrading(script());
-    let [_, correction] = coop.upgrading(script().set(b"key", b"right"));
-    assert!(say_now(&mut coop, ANN, approval.clone()));
-    let copies = [mistake.clone(), approval].map(|it| coop.dated(BEN, it));
-    assert!(!say_now(&mut coop, BEN, correction));
-    for copy in copies {
-        assert!(!coop.succeeds(copy));
+    for mut coop in DATED_AND_COUNTED.map(Coop::under) {
+        let [approval, mistake] = coop.upgrading(script());
+        let [_, correction] = coop.upgrading(script().set(b"key", b"right"));
+        assert!(say_now(&mut coop, ANN, approval.clone()));
+        let copies = [mistake.clone(), approval].map(|it| coop.dated(BEN, it));
+        assert!(!say_now(&mut coop, BEN, correction));
+        for copy in copies {
+            assert!(!coop.succeeds(copy));
+        }
+        assert!(say_now(&mut coop, BEN, mistake));
     }
-    assert!(say_now(&mut coop, BEN, mistake));
 }
 
 #[test]
 fn an_allowance_ends_those_that_were_proposed_before_it() {
-    let mut coop = Coop::under(Rules::CURRENT);
-    let allowance = |amount| Order::SetAllowance { amount: Amount(amount), period_ms: 1 };
-    let mistake = coop.propose(allowance(5_000));
-    let late = coop.sign(BEN, &mistake);
-    coop.carry_out(allowance(50));
-    assert_eq!(coop.say(BEN, late), Err(Cause::Overtaken));
-    assert_eq!(coop.fate(&mistake), Fate::Lapsed);
-    coop.carry_out(allowance(5_000));
+    for mut coop in DATED_AND_COUNTED.map(Coop::under) {
+        let allowance = |amount| Order::SetAllowance { amount: Amount(amount), period_ms: 1 };
+        let mistake = coop.propose(allowance(5_000));
+        let late = coop.sign(BEN, &mistake);
+        coop.carry_out(allowance(50));
+        assert_eq!(coop.say(BEN, late), Err(Cause::Overtaken));
+        assert_eq!(coop.fate(&mistake), Fate::Lapsed);
+        coop.carry_out(allowance(5_000));
+    }
 }
 
 /// This shows a known issue, F2302.

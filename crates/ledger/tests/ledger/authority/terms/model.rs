@@ -1,5 +1,5 @@
 //! Random stories of motions, upgrades, stops, late copies and changes of the board, against a model
-//! that remembers when everything was said.
+//! that remembers when everything was said. It pins rules 5, and `intentions` is the model of later ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -287,7 +287,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
     fn the_ledger_does_exactly_what_the_present_board_still_approves(story in stories()) {
-        tell(Rules::CURRENT, story)?;
+        tell(Rules::FIFTH, story)?;
     }
 }
 

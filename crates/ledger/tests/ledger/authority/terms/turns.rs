@@ -1,0 +1,165 @@
+//! What an order must name under rules 6, and what becomes of those of rules 5 at the move.
+
+use marrowgate_ledger::Refusal;
+use marrowgate_types::{Conditions, ORDER_LIFE_MS};
+
+use super::late::{both_say, lock};
+use super::*;
+
+fn ends(coop: &mut Coop, transaction: Transaction) -> Option<Cause> {
+    let id = coop.chain.submit(transaction);
+    coop.chain.wait(id).failure().map(|it| it.cause.clone())
+}
+
+fn approval(coop: &mut Coop, officer: u64, motion: &Motion) -> Transaction {
+    coop.dated(officer, coop.sign(officer, motion))
+}
+
+fn cancel_of(transaction: &Transaction) -> Action {
+    Action::Cancel { nonce: transaction.body().nonce }
+}
+
+#[test]
+fn an_order_needs_a_basis_and_an_expiry_within_an_hour_and_a_withdrawal_needs_neither() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let [approving, upgrade] = coop.upgrading(script());
+    let stop = lock(&mut coop);
+    for action in [approving, upgrade, stop, coop.sign(ANN, &coop.motion(new_key()))] {
+        let body = coop.dated(ANN, action).body().clone();
+        let distant = Some(coop.later(0).after_ms(2 * ORDER_LIFE_MS));
+        let bodies = [
+            (Body { conditions: Conditions::NONE, ..body.clone() }, Err(Refusal::NoBasis)),
+            (Body { expires: None, ..body.clone() }, Err(Refusal::NoBasis)),
+            (Body { expires: distant, ..body }, Ok(())),
+        ];
+        for (body, admitted) in bodies {
+            let (mut coop, sent) = (coop.clone(), Transaction::new(body, Signature::ZERO).unwrap());
+            assert_eq!(coop.chain.state().admit(&sent, coop.later(0)).unwrap().map(drop), admitted);
+            assert_eq!(ends(&mut coop, sent), Some(Cause::NoBasis));
+        }
+    }
+    let withdrawal = Action::ApproveUpgrade { contract: coop.fund, digest: None };
+    let withdrawal = coop.chain.transaction(Sandbox::user(ANN), withdrawal);
+    assert_eq!((withdrawal.body().conditions, withdrawal.body().expires), (Conditions::NONE, None));
+    assert_eq!(ends(&mut coop, withdrawal), None);
+}
+
+#[test]
+fn rules_5_refuse_and_ignore_a_basis() {
+    let mut coop = Coop::under(Rules::FIFTH);
+    let [approving, _] = coop.upgrading(script());
+    let mut later = coop.clone();
+    later.chain.upgrade();
+    let sent = later.dated(ANN, approving);
+    assert_eq!(coop.chain.state().admit(&sent, coop.later(0)).unwrap(), Err(Refusal::NotInRules));
+    coop.chain.submit(sent);
+    assert_eq!(*coop.chain.block(), Default::default());
+}
+
+#[test]
+fn a_cancel_of_a_waiting_upgrade_ends_its_copies_and_spares_a_correction_that_was_signed_first() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let [_, mistake] = coop.upgrading(script());
+    let [approving, correction] = coop.upgrading(script().set(b"key", b"right"));
+    let stop = lock(&mut coop);
+    coop.act(ANN, approving).unwrap();
+    let waiting = [(); 2].map(|()| {
+        let sent = coop.dated(BEN, mistake.clone());
+        coop.chain.submit(sent.clone());
+        coop.chain.block();
+        sent
+    });
+    let (held, correction) = (coop.dated(BEN, mistake), coop.dated(BEN, correction));
+    coop.act(BEN, cancel_of(&waiting[1])).unwrap();
+
+    let mut uncorrected = coop.clone();
+    both_say(&mut uncorrected, &stop);
+    assert_eq!(*cause(&uncorrected.chain.wait(waiting[0].id())), Cause::Overtaken);
+
+    assert_eq!(ends(&mut coop, held), Some(Cause::Overtaken));
+    let correction = coop.chain.submit(correction);
+    coop.act(BEN, cancel_of(&waiting[0])).unwrap();
+    both_say(&mut coop, &stop);
+    assert_eq!(coop.chain.wait(correction).status, Status::Succeeded);
+}
+
+#[test]
+fn a_held_stop_ends_with_a_cancel_or_a_new_board() {
+    for change in 0..3 {
+        let mut coop = Coop::under(Rules::CURRENT);
+        let stop = lock(&mut coop);
+        let [held, again] = [(); 2].map(|()| coop.dated(ANN, stop.clone()));
+        match change {
+            1 => _ = coop.act(ANN, cancel_of(&again)).unwrap(),
+            2 => [DAN, CAT].into_iter().for_each(|it| coop.seat(&[ANN, BEN, it])),
+            _ => {}
+        }
+        assert_eq!(ends(&mut coop, held), (change > 0).then_some(Cause::Overtaken));
+    }
+}
+
+#[test]
+fn a_revocation_ends_its_order_in_every_motion_and_on_its_way() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let (early, revoked) = (coop.propose(new_key()), coop.propose(new_key()));
+    let held = approval(&mut coop, ANN, &early);
+    coop.revoke(ANN, &revoked).unwrap();
+    assert_eq!(ends(&mut coop, held), Some(Cause::Overtaken));
+    assert_eq!([BEN, ANN].map(|it| coop.approve(it, &early)), [Ok(false), Ok(true)]);
+}
+
+#[test]
+fn the_invitation_that_was_proposed_later_counts_and_a_late_proposal_fails() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let lost = coop.motion(coop.invitation(3, (1, 9), 9));
+    let lost = approval(&mut coop, CAT, &lost);
+    let first = coop.propose(coop.invitation(1, (1, 9), 9));
+    let held = approval(&mut coop, CAT, &first);
+    coop.carry_out(coop.invitation(2, (5, 5), 9));
+    assert_eq!([lost, held].map(|it| ends(&mut coop.clone(), it)), [Some(Cause::Overtaken), None]);
+    assert_eq!(coop.approve(CAT, &first), Ok(true));
+    let denials = [(1, 4), (1, 5), (2, 5)].map(|(batch, it)| coop.denial(batch, it));
+    assert_eq!(denials, [None, Some(Denial::Superseded), None]);
+}
+
+#[test]
+fn two_last_approvals_at_once_both_report_that_the_motion_is_done() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let motion = coop.propose(new_key());
+    let sent = [BEN, CAT].map(|it| coop.chain.send(Sandbox::user(it), coop.sign(it, &motion)));
+    for id in sent {
+        assert!(matches!(coop.chain.wait(id).kind, Kind::Guard(it) if it.is_done));
+    }
+}
+
+#[test]
+fn the_move_keeps_what_blocks_hold_but_for_a_waiting_upgrade_and_ends_what_is_on_its_way() {
+    let mut coop = Coop::under(Rules::FIFTH);
+    let allowance = |amount| Order::SetAllowance { amount: Amount(amount), period_ms: 1 };
+    let overtaken = coop.propose(allowance(1));
+    coop.carry_out(allowance(2));
+    let [one, other] = [3, 4].map(|it| coop.propose(allowance(it)));
+    coop.carry_out(coop.invitation(1, (1, 2), 9));
+    let invitation = coop.propose(coop.invitation(2, (2, 3), 9));
+    let [approving, upgrade] = coop.upgrading(script());
+    let approving = coop.dated(ANN, approving);
+    assert!(coop.succeeds(approving));
+    let stop = lock(&mut coop);
+    let waiting = coop.dated(BEN, upgrade.clone());
+    let waiting = coop.chain.submit(waiting);
+    let held = approval(&mut coop, CAT, &one);
+
+    coop.chain.upgrade();
+    assert_eq!(ends(&mut coop, held), Some(Cause::NoBasis));
+    both_say(&mut coop, &stop);
+    assert_eq!(*cause(&coop.chain.wait(waiting)), Cause::Overtaken);
+    coop.act(BEN, upgrade).unwrap();
+    assert_eq!(coop.approve(BEN, &overtaken), Err(Cause::Overtaken));
+    assert_eq!(coop.approve(BEN, &one), Ok(true));
+    assert_eq!(coop.fate(&other), Fate::Lapsed);
+    coop.carry_out(coop.invitation(3, (3, 3), 9));
+    assert_eq!(coop.approve(BEN, &invitation), Ok(true));
+    let denials =
+        [(1, 1), (2, 2), (3, 3), (1, 2), (2, 3)].map(|(batch, it)| coop.denial(batch, it));
+    assert_eq!(denials, [None, None, None, Some(Denial::Superseded), Some(Denial::Superseded)]);
+}
