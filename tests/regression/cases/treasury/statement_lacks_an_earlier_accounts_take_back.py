@@ -1,4 +1,4 @@
-"""A member's unclaimed money is taken back. They are then moved to a new account, and their id is corrected.
+"""A member's unclaimed money is taken back. They are then moved to a key of their own, and their id is corrected.
 Their statement no longer shows the take-back, since the old account is recorded under the old id. With
 --control the id stays.
 """
@@ -13,7 +13,7 @@ coop.do("dividend", 900, "--id", "dividend-2026")
 coop.invite(1001, "--expires", "3s")
 time.sleep(4)
 coop.do("take-back", 1001)
-coop.do("move", 1001, "new")
+coop.do("move", 1001, coop.new_key("ada.json")[1])
 member = 1001 if CONTROL else 1101
 if not CONTROL:
     correction = f"member,shares,address\n1001,remove,\n1101,10,{coop.account(1001)}\n"
