@@ -8,6 +8,6 @@
 
 **Fix.** A name's key has none.
 
-**Test.** `names_that_look_alike_have_one_key_and_others_do_not` in `crates/cli/src/send/named.rs`, and `tests/regression/run F184`.
+**Test.** `names_that_look_alike_have_one_key_and_others_do_not` in `crates/payments/src/name.rs`, and `tests/regression/run F184`.
 
 **Cost.** Greek words that differ only in an accent are one name.

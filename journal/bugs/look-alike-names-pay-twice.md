@@ -14,7 +14,7 @@ the other payment may be pending. My first version folded whole words, and a tes
 capital found eleven Greek ones that differed.
 
 **Test.** `a_name_pays_once_in_any_spelling_and_with_any_release` and `a_name_in_another_spacing_is_neither_paid_nor_called_paid` in `crates/cli/tests/nodes/api/payments.rs`, and the tests of
-`crates/cli/src/send/named.rs`.
+`crates/payments/src/name.rs`.
 
 **Cost.** A space, and such a letter or an accent on a Greek or Cyrillic one, each cost a fee and one
 more final block, even with `--wait none`.

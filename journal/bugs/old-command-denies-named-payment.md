@@ -9,7 +9,7 @@ new id, which paid twice.
 old nonce of a name such as `Straße`, with the same effect. A released command cannot be changed.
 
 **Fix.** A payment is again the very transaction that 0.2.0 signs for that spelling. All that this release adds is said by other
-transactions, transfers of nothing whose expiry is the message. `crates/cli/src/send/named.rs` lists them.
+transactions, transfers of nothing whose expiry is the message. `crates/payments/src/named.rs` lists them.
 
 **Test.** `a_named_payment_is_the_transaction_that_earlier_releases_look_for` in `crates/cli/tests/nodes/api/payments.rs`, and
 `tests/regression/cases/api/old_command_denies_named_payment.py`.

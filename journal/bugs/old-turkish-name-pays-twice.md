@@ -8,6 +8,6 @@
 
 **Fix.** It also tries `ı` for each `i` of the name as it is spaced, with 200 guesses of their own, so that it takes none from the others.
 
-**Test.** `the_usual_spellings_are_among_a_bounded_number` in `crates/cli/src/send/spellings.rs`, and `tests/regression/run F421`.
+**Test.** `the_usual_spellings_are_among_a_bounded_number` in `crates/payments/src/spellings.rs`, and `tests/regression/run F421`.
 
 **Cost.** A new name takes 2 to the number of its `i` in reads, within the bound. A name that differs in both `ı` and its spacing remains F73.

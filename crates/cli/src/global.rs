@@ -7,11 +7,11 @@ use std::sync::{Mutex, OnceLock};
 
 use anyhow::Context;
 use marrowgate_client::Client;
+use marrowgate_payments::{Leftover, Note, Notebook};
 use marrowgate_types::{Address, SecretKey};
 use serde::Serialize;
 
 use crate::long_json::{LongJson, write_value};
-use crate::send::Note;
 use crate::{passphrase, show};
 
 /// Up to this much is printed in one write, so that a reader who takes only the first line has still
@@ -158,10 +158,20 @@ impl Global {
         out.flush()
     }
 
+    /// Where this user's notes of payments are kept.
+    pub(crate) fn notebook(&self) -> Notebook {
+        Notebook::of_user(self.key.as_deref())
+    }
+
     /// Has a payment's note cleared as the program ends, if [`Self::print_outcome`] has succeeded.
     pub(crate) fn clear_once_shown(&self, note: Note) {
         self.notes.lock().expect("no thread panics with it").push(note);
     }
+}
+
+/// A note that stays is no error of the command's, since whoever ran that again might pay twice.
+pub(crate) fn warn_of(cleared: Result<(), Leftover>) {
+    cleared.unwrap_or_else(|leftover| eprintln!("warning: {leftover}"));
 }
 
 /// The notes go last of all, since a command that is killed before it ends has told nobody.
@@ -169,8 +179,8 @@ impl Drop for Global {
     fn drop(&mut self) {
         let notes = self.notes.get_mut().into_iter().flat_map(|it| it.drain(..));
         match self.shown.get() {
-            Some(true) => notes.for_each(Note::settle),
-            Some(false) => notes.for_each(Note::set_aside),
+            Some(true) => notes.map(Note::settle).for_each(warn_of),
+            Some(false) => notes.map(Note::set_aside).for_each(warn_of),
             None => {}
         }
     }

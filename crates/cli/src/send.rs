@@ -5,16 +5,14 @@
 
 mod connect;
 mod named;
-mod notes;
 mod payment;
-mod series;
-mod spellings;
 
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use marrowgate_client::api::{Bytes, CallRequest, ErrorCode, Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, Error, Signer, Wait, most_fees, with_margin};
+use marrowgate_payments::Payer;
 use marrowgate_types::{
     Action, Amount, Call, Height, NONCE_WORD_UNITS, Nonce, Params, Transaction, TxId, Units,
 };
@@ -23,8 +21,6 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
-pub(crate) use self::named::is_cancel;
-pub(crate) use self::notes::Note;
 pub(crate) use self::payment::{NameArgs, Paid, Unnamed, parse_title};
 use crate::long_json::LongJson;
 use crate::progress::Progress;
@@ -119,6 +115,11 @@ impl<'a> Session<'a> {
         let params = client.last_known_params().await?;
         let signer = client.signer_for(global.account.unwrap_or(key.address()), key).await?;
         Ok(Self { signer, client, params, global, args: *args })
+    }
+
+    fn payer(&self) -> Payer<'_> {
+        let Self { client, signer, params, .. } = self;
+        Payer { client, signer, unit_price: params.unit_price, standing: show::standing }
     }
 
     pub(crate) fn amount(&self, coins: &str) -> anyhow::Result<Amount> {

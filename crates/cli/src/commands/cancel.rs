@@ -10,12 +10,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{TransactionInfo, TxStatus};
 use marrowgate_client::{Client, NonceUse};
+use marrowgate_payments::is_cancel;
 use marrowgate_types::{Action, Address, Nonce, TxId};
 use serde_json::json;
 
 use self::copies::Order;
 use crate::commands::status::look_up;
-use crate::send::{Note, Session, WaitArgs, is_cancel};
+use crate::send::{Session, WaitArgs};
 use crate::{Global, show};
 
 /// A node that cannot tell what became of a nonce still takes its cancel.
@@ -87,7 +88,7 @@ async fn nonce_of(
     id: TxId,
     sender: Address,
 ) -> anyhow::Result<Nonce> {
-    let (owner, nonce) = match (look_up(client, id).await, Note::of(global, id)?) {
+    let (owner, nonce) = match (look_up(client, id).await, global.notebook().of(id)?) {
         (Ok(target), _) => {
             if let Some(winner) = target.failure.as_ref().and_then(|failure| failure.winner) {
                 let rival = look_up(client, winner).await?;

@@ -7,7 +7,7 @@ use marrowgate_types::TxId;
 
 use crate::Global;
 use crate::long_json::LongJson;
-use crate::send::{Note, connect_to_show, showing_stale};
+use crate::send::{connect_to_show, showing_stale};
 use crate::show::{self, Fields};
 
 /// More confirmed blocks than this above the final one mean that finality has stalled.
@@ -28,7 +28,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     // The command of any other note has failed, and a loop may be about to run it again.
     if info.status.has_ended()
         && info.failure.is_none()
-        && let Ok(Some(note)) = Note::of(global, id)
+        && let Ok(Some(note)) = global.notebook().of(id)
         && note.is_aside()
     {
         global.clear_once_shown(note);

@@ -1,8 +1,8 @@
 //! The one rule for every command that moves money.
 //!
 //! Every payment has a name, and the chain lets each [name](super::named) be paid only once. A
-//! command without `--id` takes the next of a [series](super::series), so its payment is always a new
-//! one. It keeps a [note](super::notes) until it has shown the outcome. It pays nothing while a like
+//! command without `--id` takes the next of a [series](marrowgate_payments), so its payment is always a new
+//! one. It keeps a note until it has shown the outcome. It pays nothing while a like
 //! payment has a note, or was lately sent from another machine. The user then says which they mean, by
 //! giving that payment's name or a new one.
 //!
@@ -13,18 +13,21 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use marrowgate_client::api::{Level, TransactionInfo};
-use marrowgate_client::{Error, NonceUse, most_fees};
+use marrowgate_client::api::TransactionInfo;
+use marrowgate_client::{Error, NonceUse};
+use marrowgate_payments::{self as payments, Intent, Note, Noted, Payment, is_cancel, is_void};
 use marrowgate_treasury::{check_label, check_new_name, check_title};
-use marrowgate_types::{Action, NONCE_WORD_UNITS, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Amount, Nonce, Transaction};
 use serde_json::json;
+use tokio::time::timeout;
 
-use super::named::{has_lost_its_nonce, is_cancel, paid_nothing};
-use super::notes::{Intent, Note, Noted, Payment};
-use super::series::sent_elsewhere;
+use super::named::has_lost_its_nonce;
 use super::{Session, Until};
+use crate::global::warn_of;
 use crate::{ask, show};
 
+/// How long a report waits for the stub beside its payment to end.
+const STUB_TIME: Duration = Duration::from_secs(2);
 /// How long a node that is not current may keep a command from naming the earlier payment.
 const LOOK_PATIENCE: Duration = Duration::from_secs(3);
 const STILL_RUNNING: &str = "the command that sent it is still running";
@@ -112,11 +115,14 @@ impl Session<'_> {
             return self.pay_named(name, title, words, terms, complete).await;
         }
         // This comes first, since the rerun of a payment may be what would empty the account.
-        let next = async |intent: &Intent, shown| self.next_name(intent, shown).await;
+        let (payer, notes) = (self.payer(), self.global.notebook());
+        let on_wait =
+            || eprintln!("waiting for a node that can tell whether the last like payment stands");
+        let next = async |intent: &Intent| Ok(payer.next_name(intent, &notes, on_wait).await?);
         let unnamed = self.unnamed(words.clone(), title.clone(), next).await?;
         let (name, action) = (unnamed.name.clone(), complete(terms.clone()).await?);
-        let transaction = self.sign_under_new_name(&name, action.clone())?;
-        if self.empties_account(&transaction).await? {
+        let transaction = payer.sign_under_new_name(&name, action.clone())?;
+        if payer.empties_account(&transaction).await? {
             return self
                 .pay_named(ask_for_name()?, title, words, terms, async |_| Ok(action))
                 .await;
@@ -160,44 +166,34 @@ impl Session<'_> {
         self.report_as(&info, extra, text)
     }
 
-    /// Whether a node shows that the sender has just about what the payment costs, fees included.
-    ///
-    /// A wrong answer pays nothing twice. It asks for a name, or sends what the sender cannot afford.
-    async fn empties_account(&self, marked: &Transaction) -> anyhow::Result<bool> {
-        let (body, price) = (marked.body(), self.params.unit_price);
-        let plain = self.signer.sign_with(body.nonce, body.action.clone())?;
-        let amount = body.action.payment().map(|(_, amount)| amount).unwrap_or_default();
-        let left = self.seen_balance().await.and_then(|it| it.checked_sub(amount));
-        let fees =
-            most_fees(&plain, price, Units::ZERO)..=most_fees(marked, price, NONCE_WORD_UNITS);
-        Ok(left.is_some() && fees.contains(&left) && !self.may_be_sponsored(marked).await)
+    /// What the stub beside a named payment has cost, if it has one that a node shows to have ended.
+    async fn fee_of_stub(&self, name: &str, payment: &TransactionInfo) -> Option<Amount> {
+        let mut stub = self.payer().stub_of(name, payment).await?;
+        if !stub.status.has_ended() {
+            stub = timeout(STUB_TIME, self.follow(stub.id, None, Until::Confirmed))
+                .await
+                .ok()?
+                .ok()?;
+        }
+        Some(stub.fee)
     }
 
-    /// Whether the sender is a member, and no node shows at once that the sponsor would not pay for `transaction`.
-    async fn may_be_sponsored(&self, transaction: &Transaction) -> bool {
-        let account = self.signer.address();
-        let client = self.client.at(Level::Confirmed).with_patience(Duration::ZERO);
-        let fees = most_fees(transaction, self.params.unit_price, NONCE_WORD_UNITS);
-        account.as_member().is_some()
-            && !matches!(client.account_keys(account, None).await, Ok(it) if Some(it.sponsorship) < fees)
-    }
-
-    /// Begins a new payment. `name` makes up its name, given the last like payment whose
-    /// outcome this machine has shown. It is an error if a like payment has a note, and may have been made.
+    /// Begins a new payment, for which `name` makes up a name.
+    /// It is an error if a like payment has a note, and may have been made.
     pub(crate) async fn unnamed(
         &self,
         words: String,
         title: Option<String>,
-        name: impl AsyncFnOnce(&Intent, Option<Payment>) -> anyhow::Result<String>,
+        name: impl AsyncFnOnce(&Intent) -> anyhow::Result<String>,
     ) -> anyhow::Result<Unnamed> {
         let intent = self.intent(words).await?;
-        for note in Note::like(self.global, &intent)? {
+        for note in self.global.notebook().like(&intent)? {
             let user = self.require_unpaid(&note).await?;
             let (id, standing) = (note.payment.id, show::standing(&user));
             eprintln!("an earlier like payment, {id}, paid nothing ({}: {standing})", user.id);
-            note.settle();
+            warn_of(note.settle());
         }
-        let name = name(&intent, Note::last_shown(self.global, &intent)).await?;
+        let name = name(&intent).await?;
         Ok(Unnamed { name, title, intent })
     }
 
@@ -210,7 +206,7 @@ impl Session<'_> {
     ) -> anyhow::Result<TransactionInfo> {
         let (id, nonce) = (transaction.id(), transaction.body().nonce);
         let payment = Payment { id, nonce, intent, name: Some(name.clone()), title };
-        let note = match Note::keep(self.global, payment)? {
+        let note = match self.global.notebook().keep(payment)? {
             Noted::New(note) => note,
             Noted::Behind(like) => bail!(self.unresolved(&like, STILL_RUNNING)),
         };
@@ -218,13 +214,13 @@ impl Session<'_> {
             format!("to repeat this from any machine without paying twice, add --id {name}");
         let sent = self.send_with_advice(transaction, until, Some(&advice)).await;
         if let Some(standing) = self.twin_that_won(&sent, nonce).await {
-            note.remove();
-            bail!(sent_elsewhere(&name, &standing));
+            warn_of(note.remove());
+            bail!(payments::Error::SentElsewhere { name, standing });
         }
         match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
             Ok(_) => self.global.clear_once_shown(note),
             Err(Some(Error::OutcomeUnknown { .. })) => {}
-            Err(_) => note.remove(),
+            Err(_) => warn_of(note.remove()),
         }
         sent
     }
@@ -240,7 +236,7 @@ impl Session<'_> {
         }
         match self.client.nonce_use(self.signer.address(), nonce).await {
             Ok(NonceUse::By(user)) if is_cancel(&self.client, &user, nonce).await => None,
-            Ok(NonceUse::By(user)) => Some(format!("{}: {}", user.id, show::standing(&user))),
+            Ok(NonceUse::By(user)) => Some(self.payer().in_words(&user)),
             _ => Some("it has taken this one's nonce".into()),
         }
     }
@@ -249,10 +245,13 @@ impl Session<'_> {
     fn take_over_place(&self, intent: Intent, name: &str, sent: &TransactionInfo) {
         let (id, nonce, title) = (sent.id, sent.nonce, None);
         if intent.place_of(name).is_some()
-            && let Some(note) = Note::add(
-                self.global,
-                Payment { id, nonce, intent, name: Some(name.into()), title },
-            )
+            && let Some(note) = self.global.notebook().add(Payment {
+                id,
+                nonce,
+                intent,
+                name: Some(name.into()),
+                title,
+            })
         {
             self.global.clear_once_shown(note);
         }
@@ -261,7 +260,7 @@ impl Session<'_> {
     /// If an earlier command made `name` up, its note goes once this one has shown the outcome.
     pub(crate) async fn take_over_note(&self, words: String, name: &str) -> anyhow::Result<()> {
         // A payment with a name is safe without notes, so it goes on if they cannot be read.
-        let notes = Note::like(self.global, &self.intent(words).await?).unwrap_or_default();
+        let notes = self.global.notebook().like(&self.intent(words).await?).unwrap_or_default();
         for note in notes {
             if note.payment.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name)) {
                 self.global.clear_once_shown(note);
@@ -304,10 +303,7 @@ impl Session<'_> {
         let (client, nonce) =
             (self.client.clone().with_patience(LOOK_PATIENCE), note.payment.nonce);
         let cause = match client.nonce_use(self.signer.address(), nonce).await {
-            Ok(NonceUse::By(user))
-                if paid_nothing(&user, nonce)
-                    || user.r#final && is_cancel(&client, &user, nonce).await =>
-            {
+            Ok(NonceUse::By(user)) if is_void(&client, &user, nonce).await => {
                 return Ok(user);
             }
             Ok(NonceUse::By(user)) => show::standing(&user),

@@ -1,7 +1,7 @@
 """`transfer --id` pays a Greek name again when it is written in capitals.
 
 Greek drops its accents in capitals, so `Μισθός` is `ΜΙΣΘΟΣ`. The treasury's `skeleton` knows that, and a
-test of it says so, but `folded` in cli/src/send/named.rs keeps the accent. Its test passes because it
+test of it says so, but `folded` in payments/src/name.rs keeps the accent. Its test passes because it
 spells the word without one. With --control the capitals keep the accent, as nobody writes them.
 Release 0.3.0 makes the first payment, since no new one has such a name.
 """

@@ -29,7 +29,7 @@ const RESPACED: Search = Search { adds_spaces: true, ..AS_SPACED };
 const TURKISH: Search = Search { letters: &[("i", "ı")], adds_spaces: false };
 
 /// `name` with `ß`, a final sigma or `ı`, and in other spacings.
-pub(super) fn spellings(name: &str) -> Vec<String> {
+pub(crate) fn spellings(name: &str) -> Vec<String> {
     let bare = name.replace(' ', "");
     [likeliest(name, AS_SPACED), likeliest(name, TURKISH), likeliest(&bare, RESPACED)].concat()
 }

@@ -13,12 +13,11 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use marrowgate_types::{Address, ChainId, Hash, Nonce, TxId, encode};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::Global;
+use crate::Error;
 
 const UNRESOLVED: &str = "json";
 const ASIDE: &str = "aside";
@@ -30,51 +29,63 @@ const TURN: &str = "turn";
 
 /// What two like payments have in common.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Intent {
-    pub(crate) chain: ChainId,
-    pub(crate) sender: Address,
+#[allow(missing_docs, reason = "the types say it")]
+pub struct Intent {
+    pub chain: ChainId,
+    pub sender: Address,
     /// What the sender asked for, in words that are the same whenever they ask for it.
     #[serde(rename = "intent")]
-    pub(crate) words: String,
+    pub words: String,
 }
 
 /// A payment that was about to be sent.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Payment {
-    pub(crate) id: TxId,
-    pub(crate) nonce: Nonce,
+#[allow(missing_docs, reason = "the types say it")]
+pub struct Payment {
+    pub id: TxId,
+    pub nonce: Nonce,
     #[serde(flatten)]
-    pub(crate) intent: Intent,
+    pub intent: Intent,
     /// The name that its command made up. The notes of releases up to 0.3.0 have none.
-    pub(crate) name: Option<String>,
-    pub(crate) title: Option<String>,
+    pub name: Option<String>,
+    pub title: Option<String>,
 }
 
 /// A payment's file.
-pub(crate) struct Note {
-    pub(crate) payment: Payment,
+pub struct Note {
+    /// What it says.
+    pub payment: Payment,
     path: PathBuf,
     file: File,
 }
 
 /// What came of noting a payment.
-pub(super) enum Noted {
+pub enum Noted {
     /// The note is on disk.
     New(Note),
     /// Nothing was written, because a like payment has this note.
     Behind(Note),
 }
 
-/// Where notes are kept: with the user's other state, or beside the key for one who has no home.
-fn folders(global: &Global) -> impl Iterator<Item = PathBuf> {
-    let state = marrowgate_disk::user_state_folder();
-    let beside_key = global.key.as_ref().map(|key| key.with_added_extension("unresolved"));
-    state.map(|state| state.join("marrowgate/unresolved")).into_iter().chain(beside_key)
+/// A note that could not be cleared. That is no error of its payment's, whose sender might then pay twice.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot remove {path:?} ({cause}). A like payment with no --id is refused until you delete it"
+)]
+pub struct Leftover {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+/// Where a user's notes are kept.
+pub struct Notebook {
+    /// A new note goes into the first that takes it.
+    folders: Vec<PathBuf>,
 }
 
 impl Intent {
     /// The name of its settled note, and the start of those that were set aside.
-    pub(super) fn stem(&self) -> String {
+    pub(crate) fn stem(&self) -> String {
         Hash::of(&encode(&(self.chain, self.sender, &self.words))).to_string()
     }
 }
@@ -93,40 +104,43 @@ fn has_extension(path: &Path, extension: &str) -> bool {
     path.extension().is_some_and(|it| it == extension)
 }
 
-impl Note {
+impl Notebook {
+    /// With the user's other state, or beside their `key` file for one who has no home.
+    pub fn of_user(key: Option<&Path>) -> Self {
+        let state = marrowgate_disk::user_state_folder().map(|it| it.join("marrowgate/unresolved"));
+        let beside_key = key.map(|key| key.with_added_extension("unresolved"));
+        Self { folders: state.into_iter().chain(beside_key).collect() }
+    }
+
     /// Saves the note of a payment that is yet to be sent, unless a like one has a note.
-    pub(super) fn keep(global: &Global, payment: Payment) -> anyhow::Result<Noted> {
-        let text = serde_json::to_vec(&payment)?;
+    pub fn keep(&self, payment: Payment) -> Result<Noted, Error> {
+        let text = serde_json::to_vec(&payment).expect("a payment is plain data");
         let mut failure = io::Error::from(io::ErrorKind::NotFound);
-        for folder in folders(global) {
-            let turn = take_turn(&folder);
-            if let Some(like) = Self::like(global, &payment.intent)?.pop() {
+        for folder in &self.folders {
+            let turn = take_turn(folder);
+            if let Some(like) = self.like(&payment.intent)?.pop() {
                 return Ok(Noted::Behind(like));
             }
-            match turn.and_then(|_turn| write(&folder, payment.id, &text)) {
-                Ok((path, file)) => return Ok(Noted::New(Self { payment, path, file })),
+            match turn.and_then(|_turn| write(folder, payment.id, &text)) {
+                Ok((path, file)) => return Ok(Noted::New(Note { payment, path, file })),
                 Err(error) => failure = error,
             }
         }
-        Err(failure).context(
-            "nothing was sent, because there is nowhere to note the payment until its outcome is \
-             known: set XDG_STATE_HOME to a folder that you can write to, or give --id",
-        )
+        Err(Error::NowhereToNote(failure))
     }
 
     /// Saves the note of a payment that has been sent, beside any like ones.
-    pub(super) fn add(global: &Global, payment: Payment) -> Option<Self> {
+    pub fn add(&self, payment: Payment) -> Option<Note> {
         let text = serde_json::to_vec(&payment).ok()?;
-        let save =
-            |it: PathBuf| take_turn(&it).and_then(|_turn| write(&it, payment.id, &text)).ok();
-        let (path, file) = folders(global).find_map(save)?;
-        Some(Self { payment, path, file })
+        let save = |it: &PathBuf| take_turn(it).and_then(|_turn| write(it, payment.id, &text)).ok();
+        let (path, file) = self.folders.iter().find_map(save)?;
+        Some(Note { payment, path, file })
     }
 
     /// Every note on this machine that has this `intent`.
-    pub(super) fn like(global: &Global, intent: &Intent) -> anyhow::Result<Vec<Self>> {
+    pub fn like(&self, intent: &Intent) -> Result<Vec<Note>, Error> {
         let stem = intent.stem();
-        let mut notes = Self::read(global, |path| {
+        let mut notes = self.read(|path| {
             has_extension(path, UNRESOLVED) || path.file_prefix().is_some_and(|it| *it == *stem)
         })?;
         notes.retain(|note| note.payment.intent == *intent);
@@ -135,70 +149,71 @@ impl Note {
 
     /// The last payment with `intent` whose outcome this machine has shown. If that
     /// cannot be read, the payment counts as another machine's, which is the safer mistake.
-    pub(super) fn last_shown(global: &Global, intent: &Intent) -> Option<Payment> {
-        let text = folders(global).find_map(|it| fs::read(settled_path(&it, intent)).ok())?;
+    pub(crate) fn last_shown(&self, intent: &Intent) -> Option<Payment> {
+        let text = self.folders.iter().find_map(|it| fs::read(settled_path(it, intent)).ok())?;
         serde_json::from_slice(&text).ok()
     }
 
     /// The same for one `place` of the series.
-    pub(super) fn shown_at(global: &Global, intent: &Intent, place: u32) -> Option<TxId> {
-        let paths = |it: PathBuf| [settled_path(&it, intent), copy_path(&it, intent, place)];
-        folders(global).flat_map(paths).find_map(|path| {
+    pub(crate) fn shown_at(&self, intent: &Intent, place: u32) -> Option<TxId> {
+        let paths = |it: &PathBuf| [settled_path(it, intent), copy_path(it, intent, place)];
+        self.folders.iter().flat_map(paths).find_map(|path| {
             let Payment { id, name, .. } = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
             (intent.place_of(&name?) == Some(place)).then_some(id)
         })
     }
 
     /// The note of the payment `id`, if there is one.
-    pub(crate) fn of(global: &Global, id: TxId) -> anyhow::Result<Option<Self>> {
+    pub fn of(&self, id: TxId) -> Result<Option<Note>, Error> {
         let id = id.to_string();
         let has_id =
             |path: &Path| path.file_stem().is_some_and(|it| it.to_string_lossy().ends_with(&id));
-        Ok(Self::read(global, has_id)?.pop())
+        Ok(self.read(has_id)?.pop())
     }
 
-    fn read(global: &Global, is_wanted: impl Fn(&Path) -> bool) -> anyhow::Result<Vec<Self>> {
+    fn read(&self, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<Note>, Error> {
         let mut paths = Vec::new();
-        for folder in folders(global) {
-            paths.extend(list(&folder).with_context(|| {
-                format!("cannot look for notes of unresolved payments in {folder:?}")
-            })?);
+        for folder in &self.folders {
+            paths.extend(list(folder).map_err(|it| Error::UnreadableFolder(folder.clone(), it))?);
         }
         let mut notes = Vec::new();
         for path in paths.into_iter().filter(|path| is_wanted(path)) {
-            let unreadable = || format!("cannot read the note of an unresolved payment, {path:?}");
+            let unreadable = |cause| Error::UnreadableNote(path.clone(), cause);
             let file = match File::open(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                opened => opened.with_context(unreadable)?,
+                opened => opened.map_err(unreadable)?,
             };
-            let payment =
-                serde_json::from_reader(BufReader::new(&file)).with_context(unreadable)?;
-            notes.push(Self { payment, path, file });
+            let payment = serde_json::from_reader(BufReader::new(&file))
+                .map_err(|it| unreadable(it.into()))?;
+            notes.push(Note { payment, path, file });
         }
         Ok(notes)
     }
+}
 
+impl Note {
     /// Whether the command that sends it is still running.
-    pub(super) fn is_in_hand(&self) -> bool {
+    pub fn is_in_hand(&self) -> bool {
         matches!(self.file.try_lock_shared(), Err(TryLockError::WouldBlock))
     }
 
     /// Whether its command succeeded, and reported the payment before that had ended.
-    pub(crate) fn is_aside(&self) -> bool {
+    pub fn is_aside(&self) -> bool {
         has_extension(&self.path, ASIDE)
     }
 
-    pub(super) fn path(&self) -> &Path {
+    /// Its file.
+    pub fn path(&self) -> &Path {
         &self.path
     }
 
     /// Removes the note for good.
-    pub(crate) fn remove(self) {
-        self.finish(fs::remove_file(&self.path));
+    pub fn remove(self) -> Result<(), Leftover> {
+        self.finish(fs::remove_file(&self.path))
     }
 
     /// Records that the payment's outcome has been shown.
-    pub(crate) fn settle(self) {
+    pub fn settle(self) -> Result<(), Leftover> {
         let Payment { intent, name, .. } = &self.payment;
         let Some(place) = name.as_ref().and_then(|it| intent.place_of(it)) else {
             return self.remove();
@@ -214,23 +229,20 @@ impl Note {
         }
     }
 
-    pub(crate) fn set_aside(self) {
+    /// Records that the payment was reported before it had ended.
+    pub fn set_aside(self) -> Result<(), Leftover> {
         let name = format!("{}.{}.{ASIDE}", self.payment.intent.stem(), self.payment.id);
-        self.finish(fs::rename(&self.path, self.path.with_file_name(name)));
+        self.finish(fs::rename(&self.path, self.path.with_file_name(name)))
     }
 
-    /// Makes a `change` to the folder last. A failure is no error of the command's, since whoever
-    /// ran that again might pay twice.
-    fn finish(&self, change: io::Result<()>) {
+    /// Makes a `change` to the folder last.
+    fn finish(&self, change: io::Result<()>) -> Result<(), Leftover> {
         let folder = self.path.parent().expect("a note lies in a folder");
-        if let Err(error) = change.and_then(|()| File::open(folder)?.sync_all())
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            eprintln!(
-                "warning: cannot remove {:?} ({error}). A like payment with no --id is refused \
-                 until you delete it",
-                self.path
-            );
+        match change.and_then(|()| File::open(folder)?.sync_all()) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+                Err(Leftover { path: self.path.clone(), cause })
+            }
+            _ => Ok(()),
         }
     }
 }

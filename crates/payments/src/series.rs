@@ -6,14 +6,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
 use marrowgate_client::{Client, NonceUse};
 use marrowgate_types::Height;
 
-use super::Session;
-use super::named::{is_cancel, nonce_of, paid_nothing};
-use super::notes::{Intent, Note, Payment};
-use crate::show;
+use crate::name::nonce_of;
+use crate::{Error, Intent, Notebook, Payer, is_void};
 
 /// For so long after a payment, whoever runs its command again may mean that same payment.
 const RERUN_TIME: Duration = Duration::from_hours(7 * 24);
@@ -22,7 +19,7 @@ const INTENT_DIGITS: usize = 16;
 const PLACE_DIGITS: usize = 8;
 
 /// Whether `name` has the form of those that commands make up.
-pub(super) fn is_made_up(name: &str) -> bool {
+pub(crate) fn is_made_up(name: &str) -> bool {
     name.strip_prefix(START).is_some_and(|digits| {
         digits.len() == INTENT_DIGITS + PLACE_DIGITS && hex::decode(digits).is_ok()
     })
@@ -38,52 +35,41 @@ impl Intent {
     }
 
     /// The place of `name`, if it is one of this series.
-    pub(super) fn place_of(&self, name: &str) -> Option<u32> {
+    pub fn place_of(&self, name: &str) -> Option<u32> {
         let digits = name.strip_prefix(&self.start_of_names()).filter(|_| is_made_up(name))?;
         u32::from_str_radix(digits, 16).ok()
     }
 }
 
-/// The refusal of a payment whose like, `name`, this machine has not shown.
-pub(super) fn sent_elsewhere(name: &str, standing: &str) -> anyhow::Error {
-    anyhow!(
-        "nothing was paid by this command, because the same payment has been sent as {name} \
-         ({standing}), and this machine has not shown its outcome.\n\
-         - If you mean that payment, run this command with --id {name} to see its outcome.\n\
-         - If you mean another payment, give --id and a new name."
-    )
-}
-
-impl Session<'_> {
+impl Payer<'_> {
     /// The name of the next payment with `intent`. It is an error if an earlier one may be meant.
     ///
     /// A node that is not current may miss a payment, or not answer. The new payment then has that
     /// one's nonce, and so only one of the two is made. But the node must show that the place before is
     /// used: a restore may have freed it, and other machines would not look past that gap.
-    pub(super) async fn next_name(
+    /// `on_wait` hears if that takes a wait for a current node.
+    pub async fn next_name(
         &self,
         intent: &Intent,
-        last_shown: Option<Payment>,
-    ) -> anyhow::Result<String> {
+        notes: &Notebook,
+        on_wait: impl FnOnce(),
+    ) -> Result<String, Error> {
         let patient = self.client.allow_stale();
         let hasty = patient.clone().with_patience(Duration::ZERO);
         let ask = async |client: &Client, place| {
             client.nonce_use(self.signer.address(), nonce_of(&intent.name_at(place))).await
         };
-        let shown_at = |place| Note::shown_at(self.global, intent, place);
+        let shown_at = |place| notes.shown_at(intent, place);
         let is_used = async |place| Ok(!matches!(ask(&hasty, place).await?, NonceUse::Unused));
-        let last = last_shown.and_then(|it| intent.place_of(&it.name?));
+        let last = notes.last_shown(intent).and_then(|it| intent.place_of(&it.name?));
         let mut free = first_free(is_used).await.ok();
         if let (None, Some(last)) = (free, last)
             && !matches!(is_used(last).await, Ok(true))
         {
-            eprintln!("waiting for a node that can tell whether the last like payment stands");
+            on_wait();
             let is_used =
                 async |place| Ok(!matches!(ask(&patient, place).await?, NonceUse::Unused));
-            free = Some(first_free(is_used).await.context(
-                "nothing was sent, because no node can tell whether the last like payment stands: \
-                 try again later, or give --id and a new name",
-            )?);
+            free = Some(first_free(is_used).await.map_err(Error::NoCurrentNode)?);
         }
         let Some(free) = free else {
             let mut next = last.map_or(0, |place| place.saturating_add(1));
@@ -105,18 +91,11 @@ impl Session<'_> {
                 NonceUse::Unused => continue,
                 NonceUse::By(user) if own == Some(user.id) => break,
                 NonceUse::Forgotten if own.is_some() => break,
-                NonceUse::By(user)
-                    if paid_nothing(&user, nonce)
-                        || user.r#final && is_cancel(&patient, &user, nonce).await =>
-                {
-                    match own {
-                        Some(_) => break,
-                        None => continue,
-                    }
-                }
-                NonceUse::By(user) => {
-                    (user.ended_height, format!("{}: {}", user.id, show::standing(&user)))
-                }
+                NonceUse::By(user) if is_void(&patient, &user, nonce).await => match own {
+                    Some(_) => break,
+                    None => continue,
+                },
+                NonceUse::By(user) => (user.ended_height, self.in_words(&user)),
                 NonceUse::Forgotten => (
                     Some(patient.status().await?.first_height),
                     "before this node's history begins".into(),
@@ -124,7 +103,7 @@ impl Session<'_> {
             };
             match ended {
                 Some(height) if age(&patient, height).await > Some(RERUN_TIME) => break,
-                _ => bail!(sent_elsewhere(&name, &standing)),
+                _ => return Err(Error::SentElsewhere { name, standing }),
             }
         }
         Ok(intent.name_at(free))
