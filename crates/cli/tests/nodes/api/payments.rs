@@ -120,6 +120,36 @@ fn a_cancel_in_a_halt_says_that_it_may_lose_and_is_paid_from_what_it_frees() {
     assert_eq!(net.coins(shop), if won { 0 } else { 99 });
 }
 
+/// A job means to pay 10 coins once. It gives a name if it is told to, and is tried again on a new machine
+/// once its key has more. What the key has beyond the 10 coins lies around the fee, which is 57 at most.
+#[test]
+fn a_job_pays_once_whatever_its_payment_leaves_and_needs_a_name_only_for_the_last_units() {
+    let net = Network::start(&plan(1, 0));
+    let story = |spare: u8| {
+        let (key, shop) = (format!("{spare}.json"), user(100 + spare).address());
+        let payer = net.json(&format!("key new {key}"))["address"].take();
+        let payer: Address = serde_json::from_value(payer).unwrap();
+        block_on(net.send(super::harness::pay(payer, 10_000_000 + u128::from(spare))));
+        let run = |machine: &str, more: &str| {
+            let mut command = net.command(&format!("transfer {shop} 10 --key {key} {more}"));
+            Ran::of(command.env("XDG_STATE_HOME", net.dir.path().join(format!("{machine}{spare}"))))
+        };
+        let first = run("office", "");
+        let name = if first.err.contains("Add --id NAME") { "--id job" } else { "" };
+        assert!(name.is_empty() || spare <= 57 && net.coins(shop) == 0, "{spare}");
+        let is_paid = first.succeeded || !name.is_empty() && run("office", name).succeeded;
+        assert_eq!((is_paid, net.coins(shop)), (spare >= 55, 10 * u128::from(is_paid)), "{spare}");
+        block_on(net.send(super::harness::pay(payer, 50_000_000)));
+        run("laptop", name);
+        assert_eq!(net.coins(shop), 10, "{spare}");
+    };
+    std::thread::scope(|scope| {
+        for spare in [0, 42, 43, 54, 55, 56, 57, 58, 110] {
+            scope.spawn(move || story(spare));
+        }
+    });
+}
+
 #[test]
 fn a_named_transfer_pays_once_from_any_machine() {
     let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
