@@ -21,6 +21,7 @@ A script that pipes the code back checks nothing, and whoever uploads the file c
 `deunicode` reads every Han character as Mandarin, so a file paid "Shan Tian Hua Zi" for Yamada Hanako, while the dry run showed the original. Outside SEPA names were written as they were, which a bank may refuse.
 
 - Latin, Greek and Cyrillic are spelled letter by letter, and the dry run shows the result. Any other script is refused, since only its owner knows the spelling.
+- I first looked only at a name's letters. A generator of 59 variants of the details then showed `Saro ✅` written as "Saro white check mark", so pictures are refused too.
 - Every payment gets SEPA's basic letters, which SWIFT and the Swiss banks take too. An alphabet for each scheme would keep `Müller` within Switzerland, but that differs by the message's version, and the IBANs do not say which way another payment goes.
 - A record says whether its file spells every name, so a run of 0.5.0 is written again as it was.
 - The limits of 10 whole digits between Swiss banks and of 14 digits in all for SWIFT are from memory. No copy of either rule book was at hand.

@@ -36,6 +36,20 @@ What counts cannot see is still refused: look-alike and damaged ids, ids that ma
 - I first skipped a last row of uncomputed formulas as a total if the others matched. A member who is linked from another worksheet is such a row too, so its id must have a result.
 - A seeded model of reports with a lost row found that the total can stand in for a member who holds every share. `a;0` and `Sum;36` is a sound sheet, so that is a limit.
 
+## Checks
+
+A generator of ways to save a file was run on each reader against a real node, with the true counts. It found no misreading.
+
+| Reader | Variants | The same result | Refused | Changed on purpose, with another result |
+| --- | --- | --- | --- | --- |
+| `import`, CSV and workbook | 121 | 98 | 19 | 4 |
+| `import --changes` | 42 | 27 | 15 | 0 |
+| `pay` | 59 | 33 | 15 | 11 |
+| candidates | 57 | 46 | 11 | 0 |
+
+The refused files were damaged, empty or had rewritten ids, but for four. One was a note among changes, which is now passed over. The others had a total, a second header or a fence among the
+candidates, and need `--skip-rows`. A report of 400,000 members with 400 subtotals was refused in 1.1 s of a debug build's processor time, with the lines to skip.
+
 ## What it costs
 
 Every script needs two more options. Subtotals, and a second row with a figure below the total, need `--skip-rows`, in lists too. A daily sheet of changes needs the register's

@@ -174,7 +174,7 @@ fn every_payment_has_only_the_letters_that_all_schemes_take() {
         assert!(xml.is_ascii(), "{xml}");
     }
     assert!(checked_for("Ayşe", IBAN, None, 5, &[TURKISH]).unwrap().contains("<Nm>Ayse<"));
-    for name in ["***", "山田 花子", "محمد علي", "Kim 민수"] {
+    for name in ["***", "山田 花子", "محمد علي", "Kim 민수", "Saro ✅"] {
         for to in [IBAN, TURKISH] {
             assert!(matches!(checked_for(name, IBAN, None, 5, &[to]), Err(Unfit::Unspellable(_))));
         }

@@ -24,10 +24,11 @@ pub(super) fn most_whole_digits(is_sepa: bool, from: &BankAccount, to: &BankAcco
 }
 
 /// Whether [`in_basic_letters`] keeps `text` what it is. Latin, Greek and Cyrillic are spelled letter by
-/// letter. Other scripts leave out vowels or are read by language, so only their owner knows the spelling.
+/// letter, and so are punctuation and signs of currencies. Other scripts leave out vowels or are read by
+/// language, so only their owner knows the spelling. A picture would become its description.
 pub(super) fn can_spell(text: &str) -> bool {
-    let is_by_letter = |c| matches!(c, '\0'..='\u{52f}' | '\u{1e00}'..='\u{1fff}');
-    text.nfkc().filter(|c| c.is_alphabetic()).all(is_by_letter)
+    let is_by_letter = |c| matches!(c, '\0'..='\u{52f}' | '\u{1e00}'..='\u{214f}');
+    text.nfkc().all(is_by_letter)
         && in_basic_letters(text, usize::MAX).contains(char::is_alphanumeric)
 }
 

@@ -1,6 +1,6 @@
-"""A member's unclaimed money is taken back. They are then moved to a key of their own, and their id is corrected.
-Their statement no longer shows the take-back, since the old account is recorded under the old id. With
---control the id stays.
+"""A member's unclaimed money is taken back. They are then moved to a key of their own, and their id is
+corrected. Their statement no longer shows the take-back, since the old account is recorded under the old id.
+With --control the id stays.
 """
 
 import time
