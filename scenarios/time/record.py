@@ -91,7 +91,7 @@ class Threads:
     def sample(self, pid: int) -> tuple[Figures, dict[str, str]]:
         grown: Figures = collections.defaultdict(int)
         waits, seen = {}, {}
-        for task in map(str, Path(f"/proc/{pid}/task").glob("*")):
+        for task in map(str, sorted(Path(f"/proc/{pid}/task").glob("*"), key=lambda it: int(it.name))):
             stat, times = read(f"{task}/stat"), read(f"{task}/schedstat").split()
             if not stat or not times:
                 continue
@@ -100,7 +100,8 @@ class Threads:
             before = self.last.get(task, (0, 0))
             for kind, now, then in zip(["run", "queued"], seen[task], before, strict=True):
                 grown[f"{kind}.{name.rstrip('-0123456789')}"] += now - then
-            if name in TRACED:
+            # A helper takes the name of the thread that started it.
+            if name in TRACED and name not in waits:
                 waits[name] = "running" if rest[1] == "R" else read(f"{task}/wchan")
         self.last = seen
         return grown, waits

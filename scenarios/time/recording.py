@@ -22,6 +22,15 @@ def rank(values: Iterable[float], percent: float) -> float:
     return ordered[math.ceil(len(ordered) * percent / 100) - 1] if ordered else math.nan
 
 
+def settled(stages_ms: list[int]) -> list[int]:
+    """A producer that is a round behind sees no end of its execution and casts no later vote, so
+    the node counts that time towards a sync. It was spent on this block and on earlier ones."""
+    proposal, batches, execution, _, prepare, confirm, *_ = stages_ms
+    if execution == prepare == confirm == 0:
+        return [proposal, batches, sum(stages_ms[2:]), 0, 0, 0, 0, 0]
+    return stages_ms
+
+
 @dataclass
 class Phase:
     name: str
@@ -49,7 +58,7 @@ class Machine:
         self.finals: list[tuple[int, float]] = []
         for at_s, text in self.log:
             if found := STAGES_LINE.search(text):
-                self.rounds[int(found[1])] = at_s, json.loads(found[2])
+                self.rounds[int(found[1])] = at_s, settled(json.loads(found[2]))
             elif found := CONFIRMED_LINE.search(text):
                 self.confirmed[int(found[1])] = int(found[2]), at_s
             elif (found := FINAL_LINE.search(text)) and [(int(found[1]), 0.0)] > self.finals[-1:]:

@@ -8,7 +8,7 @@ import argparse
 import collections
 import json
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from itertools import accumulate
 from pathlib import Path
 from statistics import fmean
@@ -59,33 +59,24 @@ def busy_ms(machine: Machine, grown: dict[str, float]) -> float:
 
 def senders(run: Run) -> None:
     reports = [(it, json.loads(it.output)) for it in run.loads if it.output]
-    names = ["transactions", "p50_ms", "p99_ms", "worst_window_p99_ms", "max_ms", "violations"]
+    fields = {
+        "Transactions": "transactions",
+        "p50": "p50_ms",
+        "p99": "p99_ms",
+        "Worst 10 s": "worst_window_p99_ms",
+        "Longest": "max_ms",
+        "Violations": "violations",
+    }
 
-    def busy(load: Machine) -> Iterator[float]:
-        for at_s in range(int(run.start_s), int(run.end_s) - 10, 10):
-            if (grown := load.grown(Phase("", at_s, at_s + 10)))["wall_ms"]:
-                yield share(load, grown, busy_ms(load, grown))
+    def strain(load: Machine) -> str:
+        use = use_of(load, run.whole)
+        withheld = use["withheld by the host"]
+        return joined([100 - use["idle"] - use["idle for the disk"] - withheld, withheld])
 
     show(
         "Senders' waits, in ms:",
-        [
-            "Site",
-            "Transactions",
-            "p50",
-            "p99",
-            "Worst 10 s",
-            "Longest",
-            "Violations",
-            "Load machine busy or withheld, %: usually; its worst 10 s",
-        ],
-        (
-            [
-                load.facts["site"],
-                *(report[it] for it in names),
-                joined(rank(busy(load), it) for it in [50, 100]),
-            ]
-            for load, report in reports
-        ),
+        ["Site", *fields, "Load machine, %: busy; withheld"],
+        ([it.facts["site"], *map(report.get, fields.values()), strain(it)] for it, report in reports),
     )
     show(
         "Their stages, in ms: the mean; the mean of the slowest 1%.",
@@ -176,16 +167,15 @@ def executor_of(machine: Machine, phase: Phase) -> dict[str, float]:
     if not (slots := grown["wall_ms"] / 2000):
         return {}
     jobs = [1000 * grown[f"job_seconds_sum{{job={it}}}"] for it in ["begin", "execute"]]
-    on_core, queued = grown["run.execute"], grown["queued.execute"]
-    figures = [*jobs, on_core, queued, max(0, sum(jobs) - on_core - queued)]
-    names = ["ahead of the slot", "after the proposal", "on a core", "queued for one", "blocked"]
+    figures = [*jobs, grown["run.execute"], grown["queued.execute"]]
+    names = ["ahead of the slot", "after the proposal", "its two threads on a core", "queued for one"]
     return {name: ms / slots for name, ms in zip(names, figures, strict=True)}
 
 
 def machines(run: Run, phases: list[Phase]) -> None:
     for title, figures_of in [
         ("The producers' machines, in % of their cores", use_of),
-        ("The thread that runs blocks, in ms of every 2 s", executor_of),
+        ("Running blocks, in ms of every 2 s", executor_of),
     ]:
         names = list(figures_of(run.producers[0], run.whole))
         rows = []
@@ -218,9 +208,8 @@ def last_ones(run: Run, count: int) -> None:
             producer.facts["loop_ms"],
             use["withheld by the host"],
             use["idle"],
-            executor["on a core"],
+            executor["its two threads on a core"],
             executor["queued for one"],
-            executor["blocked",],
         ]
 
     rows: list[Row] = [
@@ -240,7 +229,6 @@ def last_ones(run: Run, count: int) -> None:
             "Idle, %",
             "Running blocks, ms of 2 s: on a core",
             "queued for one",
-            "blocked",
         ],
         [*rows, ["the median", "", "", *medians]],
     )
