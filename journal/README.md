@@ -61,7 +61,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [lapsing-approvals](lapsing-approvals.md) | When must an approval stop counting? |
 | [one-record-date](one-record-date.md) | How does a proposal keep one record date, and which approvals does a cancel end? |
 | [approvals-and-terms](approvals-and-terms.md) | How are the ledger's approvals tied to one board, and how was room made in the fund? |
-| [dated-approvals](dated-approvals.md) | How does a late copy of an approval fail? |
+| [dated-approvals](dated-approvals.md) | How did a late copy of an approval fail under rules 5? |
+| [turns-and-versions](turns-and-versions.md) | What must an order name, so that no late copy lands? |
 | [late-words](late-words.md) | What one rule covers approvals, upgrades and invitations that come late? |
 | [calls-with-context](calls-with-context.md) | Why does an approval or a vote say what its signer had seen? |
 | [record-dates](record-dates.md) | How does a pending dividend survive changes of the register? |
@@ -194,6 +195,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [dividend-day](dividend-day.md) | What happened when the whole day first ran on separate machines? |
 | [large-day](large-day.md) | What does the hardware allow for 25 million members? |
 | [large-day-reads](large-day-reads.md) | How does a node spare its disk when its state outgrows memory? |
+| [where-the-time-goes](where-the-time-goes.md) | Where does the time of dividend day and the large day go, and how far is it from the limit? |
 | [large-day-on-one-node](large-day-on-one-node.md) | What does the surge cost one node, and how does a newcomer fetch 25 million members in time? |
 | [runs-of-the-first-release](runs-of-the-first-release.md) | What were the figures of release 0.1.0, and their methods? |
 | [runs-of-later-releases](runs-of-later-releases.md) | What were those of 0.2.0 and 0.3.0? |
