@@ -187,15 +187,20 @@ impl Story {
             let replica = cluster.nodes[at].replica.as_ref();
             replica.is_some_and(|it| it.view().confirmed.block.height >= last.height)
         };
-        let agree = |cluster: &Cluster| producers.iter().all(|&at| has_it(cluster, at));
+        // Below a base that none of them holds they fetch nothing from each other, and one card is enough.
+        let needed = if is_inherited { producers.len().min(1) } else { producers.len() };
+        let agree = |cluster: &Cluster| {
+            producers.iter().filter(|&&at| has_it(cluster, at)).count() >= needed
+        };
         self.run.pass_until(self.patience_ms(), agree)?;
         // The runbook has a follower that stays ahead saved, and restored into a producer. A producer must say
-        // that it needs this, unless 0.5.0 may have run the chain: a sound one then takes no follower's blocks.
+        // that it needs this, unless its disk is damaged or 0.5.0 may have run the chain.
         let cluster = &mut self.run.cluster;
         let is_doubted = cluster.setup.rules <= Rules::FIFTH && cluster.audit.standing() == 0;
         let is_asked =
             cluster.views().any(|it| matches!(it.hindrance, Some(Hindrance::LaterBlock { .. })));
-        if (is_doubted || is_asked)
+        let is_damaged = producers.iter().any(|&at| cluster.audit.is_damaged(at));
+        if (is_doubted || is_asked || is_damaged)
             && producers.iter().all(|&at| !has_it(cluster, at))
             && let Some(&at) = producers.first()
             && let Some(&ahead) = running.iter().find(|&&it| has_it(cluster, it))
