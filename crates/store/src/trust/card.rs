@@ -59,6 +59,10 @@ pub fn draw_card(
     start: &Start<'_>,
     random: Hash,
 ) -> Result<Hash, StoreError> {
+    // A power cut would take back a killed node's last marks, and so void the card.
+    for place in start.marks {
+        place.sync().map_err(LogError::io(&place.name))?;
+    }
     if let SavedCard::Live(number) = saved_card(disk, start)? {
         return Ok(number);
     }

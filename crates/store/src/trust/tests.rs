@@ -334,6 +334,18 @@ fn a_card_is_live_once_and_on_one_disk_whether_that_was_sound_or_empty() {
 }
 
 #[test]
+fn a_card_outlasts_a_power_cut_though_the_last_marks_were_not_synced() {
+    for seed in 0..20 {
+        let machine = Machine::joined();
+        let mut votes = machine.start().votes;
+        (1..9).for_each(|round| votes.save(&voted(round)).unwrap());
+        let number = machine.draw_card(1);
+        let (data, other) = (machine.data.crash(seed), machine.other.crash(seed));
+        assert_eq!(Machine { data, other, ..machine }.card(), SavedCard::Live(number));
+    }
+}
+
+#[test]
 fn votes_count_only_on_their_timeline_and_a_second_join_keeps_them() {
     let machine = Machine::joined().on(1, true);
     machine.start().votes.save(&voted(7)).unwrap();
