@@ -30,9 +30,9 @@ net.kill(*range(5))
 for i in range(5):
     shutil.rmtree(net.home(i) / "data")
 net.restore(0, place)
-committee = restart(net, range(4))["committee"]
-assert net.ready(1, 120) == "ready" and net.reach(3, 1)
-said = net.run("balance", payee, "--genesis", net.genesis, "--committee", committee, api=net.api(1))
+made = restart(net, range(4))
+assert net.ready(1, 120) == "ready" and net.reach(made["height"] + 2, 1)
+said = net.run("balance", payee, "--genesis", net.genesis, "--committee", made["committee"], api=net.api(1))
 until(lambda: not net.alive(0) or net.get("/v1/status").get("ready"), 90)
 say(net.states()[:4], net.log(1, 4), net.log(0, 3))
 assert said.returncode == 0

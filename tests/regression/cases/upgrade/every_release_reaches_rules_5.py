@@ -46,7 +46,7 @@ def faults(release: Path) -> list[str]:
     for i in (0, 1):
         net.json("restore", "--home", net.home(i), net.dir / "before", net.dir / "after")
     made = restart(net, (0, 1))
-    assert net.ready(0, 60) == "ready"
+    assert net.ready(0, 60) == "ready" and net.reach(made["height"] + 2)
     balances = [net.balance(it) for it in (MEMBERS[0][1], MEMBERS[-1][1], roofer, shop)]
     wrong = {
         f"the calls ended as {ends}": ends != ["succeeded"] * 2,

@@ -171,7 +171,8 @@ impl Stopped {
         lines.extend(backup.iter().map(|it| {
             format!(
                 "Its data had blocks that the restart discards, and is kept as a backup in {}. If it has a \
-                 continuous backup, name a new place in `backup.to`.",
+                 continuous backup, name a new place in `backup.to`. If it is an archive, `marrowgate restore` \
+                 the backups of the restart first, so that its index by account can go back.",
                 it.display()
             )
         }));

@@ -102,8 +102,12 @@ pub(in super::super) fn rewind(
     let own = Ledger::new(last.state.ledger().genesis(), store.clone());
     let mut kept = final_among(blocks, last, &own, store.roots())?;
     kept.retain(|(_, it)| store.whole_among(&[it.root()]).is_ok_and(|whole| !whole.is_empty()));
+    // Going back across a gap would delete the only entries of its blocks.
+    let gap = Height(blocks.given_up()?.last().unwrap_or(0));
     for (block, state) in kept.into_iter().chain(candidates).rev() {
-        if stamps::hash_at(&payments, block.height)? != Some(short(block.hash)) {
+        if block.height < gap
+            || stamps::hash_at(&payments, block.height)? != Some(short(block.hash))
+        {
             continue;
         }
         store.copy_from(state.ledger().store(), state.root())?;
