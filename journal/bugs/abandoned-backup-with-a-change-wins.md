@@ -12,6 +12,6 @@ changed the price. With --control neither branch has a change.
 
 **Cause.** overlay/offer.rs `is_later` wants a higher round, and rounds begin with the epoch. If the abandoned backup holds a change that the standing branch lacks, the follower's higher and newer blocks are of an earlier epoch and are no offer; nothing makes the producers wait for the conflict. With --both (different changes in the same epoch) it is lost too, by reading because the offer cannot be checked. It is the rest of F2346.
 
-**Fix.** None has been tried yet.
+**Fix.** Ended by [timelines](../timelines.md). The producers meet the follower's timeline, and `assemble` refuses until the operator says which stands.
 
-**Test.** [`recovery/abandoned_backup_with_a_change_wins`](../../tests/regression/cases/recovery/abandoned_backup_with_a_change_wins.py), which is expected to fail.
+**Test.** [`recovery/abandoned_backup_with_a_change_wins`](../../tests/regression/cases/recovery/abandoned_backup_with_a_change_wins.py).

@@ -13,4 +13,6 @@ the final quorum on no evidence, and a mere majority could then always do so. Th
 
 An independent, model-run reading found that this argument holds where only the old backup survives.
 
+**In the end.** Ended by [timelines](../timelines.md). `assemble` refuses a committee that could make no block final, and names `--without`.
+
 **Test.** `backup/backup_lacks_the_restart`. `recovery/backup_before_a_change_never_final` is expected to fail.

@@ -18,4 +18,6 @@ It waits 4 to 16 s for [offers](../offers.md), so a running node that knows bett
 
 **Checked** by an independent, model-run reading. The argument holds for what a node has today. Only state outside the rollback would defeat it, such as a required witness or a conditional write to a bucket, and that would cost availability.
 
-**Test.** [`recovery/founder_has_no_seeds_to_await`](../../tests/regression/cases/recovery/founder_has_no_seeds_to_await.py), which is expected to fail.
+**In the end.** Ended by [timelines](../timelines.md). A producer whose mark is gone is blank, so it votes only with sound witnesses or after a restart.
+
+**Test.** [`recovery/founder_has_no_seeds_to_await`](../../tests/regression/cases/recovery/founder_has_no_seeds_to_await.py).

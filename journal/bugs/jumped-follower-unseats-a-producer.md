@@ -8,4 +8,6 @@
 
 **Open.** Withholding handovers whenever no comparison can be made would strand a producer that slept while its colleagues were replaced.
 
-**Test.** [`recovery/jumped_follower_unseats_a_producer`](../../tests/regression/cases/recovery/jumped_follower_unseats_a_producer.py), which is expected to fail.
+**In the end.** Ended by [timelines](../timelines.md). A lost branch is now another timeline, whose nodes do not link and whose certificates do not count.
+
+**Test.** [`recovery/jumped_follower_unseats_a_producer`](../../tests/regression/cases/recovery/jumped_follower_unseats_a_producer.py).

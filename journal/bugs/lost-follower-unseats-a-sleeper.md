@@ -8,4 +8,6 @@
 
 **Open.** Such a producer cannot tell the branches apart until it hears a colleague. It would have to give a believed change up again then.
 
-**Test.** [`recovery/lost_follower_unseats_a_sleeper`](../../tests/regression/cases/recovery/lost_follower_unseats_a_sleeper.py), which is expected to fail.
+**In the end.** Ended by [timelines](../timelines.md). A lost branch is now another timeline, whose nodes do not link and whose certificates do not count.
+
+**Test.** [`recovery/lost_follower_unseats_a_sleeper`](../../tests/regression/cases/recovery/lost_follower_unseats_a_sleeper.py).

@@ -13,6 +13,6 @@ fails, so the chain stands still although a majority is linked.
 
 **Cause.** replica/succession.rs `believes`: `is_known` compares the newcomer's advertised text with `config.seeds` as strings, so a seed by host name, a relay or an older list fails. `gone-back` is also written by a lossless move. Nothing logs the disbelief; the log advises --trust-disk. The fix of F2349 caused it. With --paused (seeds edited as the manual says, but not reread) the chain halts with a majority linked.
 
-**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
+**Fix.** Ended by [timelines](../timelines.md). A timeline has one history, so the doubts that a start with `--trust-disk` left behind are gone.
 
-**Test.** [`recovery/moved_sleeper_ignores_its_new_colleagues`](../../tests/regression/cases/recovery/moved_sleeper_ignores_its_new_colleagues.py), which is expected to fail.
+**Test.** [`recovery/moved_sleeper_ignores_its_new_colleagues`](../../tests/regression/cases/recovery/moved_sleeper_ignores_its_new_colleagues.py).

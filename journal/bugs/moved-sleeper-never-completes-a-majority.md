@@ -11,6 +11,6 @@ good. Its log's advice is then followed. With --control the homes were never mov
 
 **Cause.** sync/conflict.rs `doubt`: with `has_gone_back` it never jumps, and `gone-back` is for ever, even after a lossless move. If the running peers fetched a state within the unfinished segment, nobody can tell. The log's advice (--trust-disk --ignore-followers) changes nothing, since no option lifts the rule. The fix of F2352 caused it. It takes two new disks and two further failures within one segment, of five producers.
 
-**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
+**Fix.** Ended by [timelines](../timelines.md). A timeline has one history, so the doubts that a start with `--trust-disk` left behind are gone.
 
-**Test.** [`recovery/moved_sleeper_never_completes_a_majority`](../../tests/regression/cases/recovery/moved_sleeper_never_completes_a_majority.py), which is expected to fail.
+**Test.** [`recovery/moved_sleeper_never_completes_a_majority`](../../tests/regression/cases/recovery/moved_sleeper_never_completes_a_majority.py).

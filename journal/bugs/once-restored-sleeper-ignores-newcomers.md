@@ -12,6 +12,6 @@ which helps.
 
 **Cause.** replica/succession.rs `believes`, the new `is_known || !has_gone_back`. `gone_back_to` is never cleared, so a producer that was ever restored, even with no block lost, disbelieves newcomers seated while it was off. It needs no replacement of all colleagues: two of five are down. Its log does not name the cause, and advises --trust-disk, which does not help; adding the newcomers to its seeds (step 4 of docs/tasks/changes.md) does. The fix of F2349 caused it, and F2463 is the same fault.
 
-**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
+**Fix.** Ended by [timelines](../timelines.md). A timeline has one history, so the doubts that a start with `--trust-disk` left behind are gone.
 
-**Test.** [`recovery/once_restored_sleeper_ignores_newcomers`](../../tests/regression/cases/recovery/once_restored_sleeper_ignores_newcomers.py), which is expected to fail.
+**Test.** [`recovery/once_restored_sleeper_ignores_newcomers`](../../tests/regression/cases/recovery/once_restored_sleeper_ignores_newcomers.py).

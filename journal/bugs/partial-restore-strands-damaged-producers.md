@@ -11,7 +11,7 @@ asking for the `--trust-disk` that it has been given. With --control no state is
 
 **Cause.** `restore` does not fill a home's damaged state with a backup's chunks. `--partial` takes the state back to the backup's block, but the log keeps its later final blocks, with a gap before them. So the producers know of a final block that none can reach, and rightly do not replace it.
 
-**Fix.** None yet. Move the producers' `data` aside before restoring them.
+**Fix.** The stop has ended with [timelines](../timelines.md): a restart goes on from the restored block, and names the final blocks that it loses. Those blocks are still lost, since no state is mended from another.
 
 **Tried, and undone.** Where no whole state led to the last block, `restore` filled a damaged one with the chunks of every source's states. This case passed, but other restores then failed half way
 ([F2372](mended-state-cannot-be-read-back.md), [F2373](sound-backup-no-longer-mends-a-home.md)), which is worse than a refusal.

@@ -10,6 +10,6 @@ newcomer, which is in nobody's seeds, and jumps to its state. With --control the
 
 **Cause.** both new guards rest on the local file `gone-back`, which a producer that recovers from witnesses (empty disk, no --trust-disk) never gets. In a stall it believes a lost newcomer that is in nobody's seeds, jumps in `doubt`, is briefly ready on the lost branch, and as a colleague passes the handover on, which halts the three guarded producers (they keep their blocks; before the fix of F2352 all four jumped). Not new with a85ac6ad: a hole in the fix.
 
-**Fix.** None has been tried yet.
+**Fix.** Ended by [timelines](../timelines.md). A lost branch is now another timeline, whose nodes do not link and whose certificates do not count.
 
-**Test.** [`recovery/rebuilt_producer_jumps_to_a_lost_branch`](../../tests/regression/cases/recovery/rebuilt_producer_jumps_to_a_lost_branch.py), which is expected to fail.
+**Test.** [`recovery/rebuilt_producer_jumps_to_a_lost_branch`](../../tests/regression/cases/recovery/rebuilt_producer_jumps_to_a_lost_branch.py).

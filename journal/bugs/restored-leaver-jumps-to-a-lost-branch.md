@@ -11,6 +11,6 @@ lost branch has removed nobody.
 
 **Cause.** replica/sync.rs sets `has_gone_back` only if `role.is_producer()`. A seed newcomer's lost handovers remove this producer, `change_role` makes it a follower, and `doubt` then jumps. It answers (stale) with the lost branch's balance of 0, and the restored chain stays halted after the log's advice. The other two keep their blocks. It is a gap in the fix of F2352.
 
-**Fix.** None has been tried yet.
+**Fix.** Ended by [timelines](../timelines.md). A lost branch is now another timeline, whose nodes do not link and whose certificates do not count.
 
-**Test.** [`recovery/restored_leaver_jumps_to_a_lost_branch`](../../tests/regression/cases/recovery/restored_leaver_jumps_to_a_lost_branch.py), which is expected to fail.
+**Test.** [`recovery/restored_leaver_jumps_to_a_lost_branch`](../../tests/regression/cases/recovery/restored_leaver_jumps_to_a_lost_branch.py).

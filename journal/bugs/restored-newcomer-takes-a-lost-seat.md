@@ -12,6 +12,6 @@ final blocks. It then follows nothing and answers 503 until it is restarted, and
 
 **Cause.** replica/succession.rs `believes`, the new `seeks_seat`: `config.trust_disk` lasts for the life of the process, so a restored newcomer that already follows the restored chain believes, in any halt, a stray follower's lost handover of its seat. No conflict is looked for, as it has never had a seat. The fix of F2348 caused it.
 
-**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
+**Fix.** Ended by [timelines](../timelines.md). A lost branch is now another timeline, whose nodes do not link and whose certificates do not count.
 
-**Test.** [`recovery/restored_newcomer_takes_a_lost_seat`](../../tests/regression/cases/recovery/restored_newcomer_takes_a_lost_seat.py), which is expected to fail.
+**Test.** [`recovery/restored_newcomer_takes_a_lost_seat`](../../tests/regression/cases/recovery/restored_newcomer_takes_a_lost_seat.py).

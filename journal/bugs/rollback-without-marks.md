@@ -11,4 +11,6 @@ Waiting whenever the marks are gone [was tried](founder-has-no-seeds-to-await.md
 
 **Checked** by an independent, model-run reading. The argument holds for what a node has today. Only state outside the rollback would defeat it, such as a required witness or a conditional write to a bucket, and that would cost availability.
 
+**In the end.** Ended by [timelines](../timelines.md). A producer whose mark is gone is blank, so it votes only with sound witnesses or after a restart.
+
 **Test.** [`recovery/rollback_without_marks`](../../tests/regression/cases/recovery/rollback_without_marks.py).

@@ -12,6 +12,6 @@ better after a restart. With --control the follower stays off.
 
 **Cause.** succession.rs `show`: `may_mislead` is now off for any link whose status `seeks_chain`. That brings F2225 back for a single producer on a moved disk with --trust-disk: it believes the stray follower, recovers from its colleagues, and saves the lost handover with its next vote record. With --marks (only its folder of marks is lost, no --trust-disk) the follower stops it with 78, and after its restart its votes do not count either. The fix of F2346 caused it.
 
-**Fix.** None has been tried yet. The fix that caused it stays, since the bug that it ended was worse.
+**Fix.** Ended by [timelines](../timelines.md). A lost branch is now another timeline, whose nodes do not link and whose certificates do not count.
 
-**Test.** [`recovery/seeker_keeps_a_lost_change`](../../tests/regression/cases/recovery/seeker_keeps_a_lost_change.py), which is expected to fail.
+**Test.** [`recovery/seeker_keeps_a_lost_change`](../../tests/regression/cases/recovery/seeker_keeps_a_lost_change.py).

@@ -11,4 +11,6 @@ The signer's home is the same in both stories. That is why `sign` demands the ha
 
 **Checked** by an independent, model-run reading. The argument holds once the pledge is signed. But `sign` could first demand a majority's revocable intents, so this is a fix that was declined, and not an impossible one.
 
+**In the end.** Ended by [timelines](../timelines.md). A card binds nobody, so another restart is always possible.
+
 **Test.** [`recovery/rival_pledges_end_the_chain`](../../tests/regression/cases/recovery/rival_pledges_end_the_chain.py).
