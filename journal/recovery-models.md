@@ -62,7 +62,11 @@ A seed's run changes with the code, so the numbers here name runs of that day. T
 
 The first two now have directed tests. The model could not have found the first. There a lost disk loses its cards by definition, and how a card dies is just what the code had wrong.
 
-Several failures were the checkers' own, and two of them changed the runbook's first step.
+Damaged disks came last, and one of 1,500 such stories stopped. A lone producer could run its log only up to block 8, and its card named that block. The log also showed later final
+blocks, so its own join set the data aside, and the restore up to the base gave it no block at all. Nobody then held the base. Nothing is lost, since the data is kept. By reading, that
+restore looks for a certificate only in the log, which began after the base.
+
+Several failures were the checkers' own, and the first changed the runbook's first step.
 
 | The checker assumed | But |
 | --- | --- |
