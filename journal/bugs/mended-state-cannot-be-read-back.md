@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone. `restore` refuses again before it writes, and `--partial` goes back to the backup's block.
 
-**Cost.** F2177 is open again. This case asks only that a restore finishes, not that the node then goes on.
+**Cost.** F2177 was open again, until it got another fix. This case asks only that a restore finishes, not that the node then goes on.
 
 **Test.** [`backup/mended_state_cannot_be_read_back`](../../tests/regression/cases/backup/mended_state_cannot_be_read_back.py).

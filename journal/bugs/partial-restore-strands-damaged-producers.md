@@ -11,10 +11,11 @@ asking for the `--trust-disk` that it has been given. With --control no state is
 
 **Cause.** `restore` does not fill a home's damaged state with a backup's chunks. `--partial` takes the state back to the backup's block, but the log keeps its later final blocks, with a gap before them. So the producers know of a final block that none can reach, and rightly do not replace it.
 
-**Fix.** The stop has ended with [timelines](../timelines.md): a restart goes on from the restored block, and names the final blocks that it loses. Those blocks are still lost, since no state is mended from another.
+**Fix.** The stop has ended with [timelines](../timelines.md). And before it plans, `restore` gives the home's last saved state its lost chunks from the backups' states, on the home's own disk, as a state sync would.
+It then reads the home afresh, so a repair that fails leaves the plan as it was. A part that has changed since every backup cannot be repaired.
 
 **Tried, and undone.** Where no whole state led to the last block, `restore` filled a damaged one with the chunks of every source's states. This case passed, but other restores then failed half way
 ([F2372](mended-state-cannot-be-read-back.md), [F2373](sound-backup-no-longer-mends-a-home.md)), which is worse than a refusal.
-Another try must read the mended state back before it writes, and mend only the state that the node starts from. By reading, a part that has changed since every backup cannot be mended so at all.
 
-**Test.** [`backup/partial_restore_strands_damaged_producers`](../../tests/regression/cases/backup/partial_restore_strands_damaged_producers.py), which is expected to fail.
+
+**Test.** [`backup/partial_restore_strands_damaged_producers`](../../tests/regression/cases/backup/partial_restore_strands_damaged_producers.py).

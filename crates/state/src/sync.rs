@@ -114,13 +114,22 @@ impl Store {
     /// Makes the tree `root`, which is on the disk of `other`, whole and kept here. Only the chunks that
     /// this store lacks are copied.
     pub fn copy_from(&self, other: &Self, root: Hash) -> Result<()> {
+        self.fill(root, |hash| other.chunk(hash))
+    }
+
+    /// The same with each lacking chunk from whichever of `others` can read it. They need not keep `root`.
+    pub fn repair_from(&self, others: &[Self], root: Hash) -> Result<()> {
+        self.fill(root, |hash| Ok(others.iter().find_map(|it| it.chunk(hash).ok().flatten())))
+    }
+
+    fn fill(&self, root: Hash, chunk: impl Fn(Hash) -> Result<Option<Vec<u8>>>) -> Result<()> {
         const CHUNKS_AT_A_TIME: usize = 256;
         let mut sync = self.sync(root);
         while !sync.is_done() {
             let wanted = sync.wanted(CHUNKS_AT_A_TIME)?;
             let mut chunks = Vec::new();
             for &hash in &wanted {
-                chunks.extend(other.chunk(hash)?.map(|chunk| (hash, chunk)));
+                chunks.extend(chunk(hash)?.map(|chunk| (hash, chunk)));
             }
             if sync.accept(&chunks)?.stored < wanted.len() {
                 return Err(StateError::Unfinished(root));

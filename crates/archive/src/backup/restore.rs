@@ -69,7 +69,23 @@ fn height_of(start: &Start) -> Height {
     start.as_ref().map_or(Height::ZERO, |(_, checkpoint)| checkpoint.block.height)
 }
 
-/// A restore that has read everything, and has written nothing yet.
+/// Gives the last saved state on `disk` what it has lost from the states of the `backups`, if none of those
+/// reaches as far. It only adds chunks, each under its hash. It says whether it has tried.
+fn repair_state(disk: &Arc<dyn Disk>, own: &Source, backups: &[Source]) -> bool {
+    let is_latest = backups.iter().all(|it| it.last() < own.last());
+    let Some(last) = own.checkpoints.last().filter(|it| is_latest && !own.has_state(it)) else {
+        return false;
+    };
+    let others: Vec<_> = backups.iter().filter_map(|it| it.states().ok()).collect();
+    let states = Store::new(disk.clone(), own.setup.state);
+    match states.and_then(|it| it.repair_from(&others, last.block.state_root)) {
+        Ok(()) => tracing::info!("repaired the state after block {}", last.block.height),
+        Err(error) => tracing::warn!(%error, "the backups cannot repair this home's state"),
+    }
+    true
+}
+
+/// A restore that has read everything, and has written nothing yet but a [repair](repair_state).
 pub struct Restore {
     disk: Arc<dyn Disk>,
     setup: Setup,
@@ -90,7 +106,11 @@ impl Restore {
         backups: Vec<Source>,
         choices: Choices,
     ) -> Result<Self, Flaw> {
-        let mut own = Source::open("this home's data".into(), disk.clone(), setup)?;
+        let open_own = || Source::open("this home's data".into(), disk.clone(), setup);
+        let mut own = open_own()?;
+        if repair_state(disk, &own, &backups) {
+            own = open_own()?;
+        }
         own.is_own = true;
         let mut sources: Vec<_> = [own].into_iter().chain(backups).collect();
         for source in &mut sources {
