@@ -37,7 +37,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [interpreter](interpreter.md) | How can the interpreter be fast, and still stop at an exact instruction? |
 | [floats](floats.md) | How can floats give the same bits on every machine? |
 | [calls-between-contracts](calls-between-contracts.md) | How can contracts call each other, when a long call holds a lock? |
-| [blocked-calls](blocked-calls.md) | Where does a call wait whose callee is being upgraded? |
+| [blocked-calls](blocked-calls.md) | Where did a call wait whose callee was being upgraded? |
+| [callees-that-never-lock](callees-that-never-lock.md) | Why is a callable contract's migration short? |
 | [contract-upgrades](contract-upgrades.md) | How do new code and a long migration take effect together? |
 | [upgrades-account-for-storage](upgrades-account-for-storage.md) | How does an upgrade avoid misreading stored data, and which methods may contracts call? |
 | [events-without-a-limit](events-without-a-limit.md) | Where do a long call's events go, if no receipt can hold them? |

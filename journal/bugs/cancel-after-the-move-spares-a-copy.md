@@ -10,6 +10,6 @@ moves before the upgrade is sent.
 
 **Cause.** engine/approvals.rs take_back_sent only overwrites an existing entry of `sent`, and an upgrade that was held under rules 4 has none. It should add one, if the rules have terms and the sender is a decider.
 
-**Fix.** None has been tried yet.
+**Fix.** Rules 4 and 5 are released, so the ledger cannot change. `chain propose` and `chain approve` refuse that move while such an upgrade is open. The case gives `--despite-upgrades`, without which a stranger could block the move.
 
 **Test.** [`contracts/cancel_after_the_move_spares_a_copy`](../../tests/regression/cases/contracts/cancel_after_the_move_spares_a_copy.py), which is expected to fail.

@@ -11,6 +11,6 @@ before the bid, and with --stay it never moves.
 
 **Cause.** scheduler/blocked.rs watch_earlier_calls and prepaid.rs has_stepped_aside: every call that waited for a callee under rules 4 counts as having stepped aside, though only its owner's upgrade held it, so tell_time gives the auction the present.
 
-**Fix.** None has been tried yet.
+**Fix.** Rules 4 and 5 are released, so the ledger cannot change. `chain propose` and `chain approve` refuse that move while such an upgrade is open. The case gives `--despite-upgrades`, without which a stranger could block the move.
 
 **Test.** [`contracts/move_makes_a_routed_bid_late`](../../tests/regression/cases/contracts/move_makes_a_routed_bid_late.py), which is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Nothing orders a call in the wallet's line against the auction's. As found, it took a cancelled upgrade and a record of the auction's latest time that began at zero. That record [was deleted](../blocked-calls.md#a-callee-of-the-same-deployer), and now any wait in a trusted contract does it, as under rules 4. The case is shortened to match.
 
-**Open.** Once the later call has landed, the bid must be told a late time or one that goes back. The first made timely bids late in three ways, so rules 5 keep the second. A contract can refuse bids once it is settled.
+**Fix.** Under rules 6 [a callable contract never locks, and a callee is told the present](../callees-that-never-lock.md). So no callee is told a time before that of an earlier call.
 
-**Test.** [`contracts/own_wallets_bid_follows_the_settlement`](../../tests/regression/cases/contracts/own_wallets_bid_follows_the_settlement.py), which is expected to fail.
+**Test.** [`contracts/own_wallets_bid_follows_the_settlement`](../../tests/regression/cases/contracts/own_wallets_bid_follows_the_settlement.py).

@@ -10,6 +10,6 @@ sleeps in the wallet's, and the auction's line runs first. With --control the wa
 
 **Cause.** scheduler/blocked.rs wait_for and wake: a trusted call sleeps in its wallet's line, and the auction's own line runs first when the upgrade ends.
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 6 [a callable contract never locks, and a callee is told the present](../callees-that-never-lock.md). So no bid waits for the auction in a wallet. Rules 5 keep the fault.
 
-**Test.** [`contracts/settlement_passes_a_sleeping_bid`](../../tests/regression/cases/contracts/settlement_passes_a_sleeping_bid.py), which is expected to fail.
+**Test.** [`contracts/settlement_passes_a_sleeping_bid`](../../tests/regression/cases/contracts/settlement_passes_a_sleeping_bid.py).

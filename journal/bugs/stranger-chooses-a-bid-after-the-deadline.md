@@ -11,6 +11,6 @@ cancels the lock. The manual grants this only to the deployer's contracts. With 
 
 **Cause.** runtime/nest.rs tell_time: all_trust looks only at the present stack of callers, not at untrusted contracts that the call has already asked, and has_stepped_aside misses a wait behind a stranger's long call in the owner's router, which he also ends when it suits him. Checking the contracts asked would not be enough: with a router that asks nobody, he parks 20 bids and cancels 19 after the deadline (scratch/cancelvar.py in the checkout, run once on each binary, with the same results).
 
-**Fix.** None has been tried yet.
+**Fix.** Under rules 6 [a callable contract never locks, and a callee is told the present](../callees-that-never-lock.md). No caller is trusted.
 
-**Test.** [`contracts/stranger_chooses_a_bid_after_the_deadline`](../../tests/regression/cases/contracts/stranger_chooses_a_bid_after_the_deadline.py), which is expected to fail.
+**Test.** [`contracts/stranger_chooses_a_bid_after_the_deadline`](../../tests/regression/cases/contracts/stranger_chooses_a_bid_after_the_deadline.py).

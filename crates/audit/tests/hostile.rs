@@ -331,7 +331,9 @@ impl Siege {
 
 #[test]
 fn no_generated_contract_takes_a_block_past_its_bounds() {
-    assert!((0..3).all(|seed| Siege::new(Rules::CURRENT, seed).run(8).is_within_bounds()));
+    for rules in [Rules::FIFTH, Rules::CURRENT] {
+        assert!((0..3).all(|seed| Siege::new(rules, seed).run(8).is_within_bounds()), "{rules}");
+    }
 }
 
 #[test]

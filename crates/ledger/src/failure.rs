@@ -173,6 +173,11 @@ pub enum BadUpgrade {
         "the contract's authority or its board changed while the upgrade ran, so it was undone"
     )]
     AuthorityChanged,
+    #[error(
+        "a callable contract never locks, so its migration must end within {first_run} units: \
+         convert each row when it is next used, or in later calls"
+    )]
+    TooLong { first_run: Units },
 }
 
 fn size(bytes: u64) -> String {

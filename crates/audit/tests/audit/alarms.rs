@@ -350,7 +350,7 @@ fn a_call_may_wait_for_its_callees_upgrade_and_then_for_its_own_contract() {
 
 #[test]
 fn a_call_may_wait_in_its_own_line_for_a_trusted_callees_upgrade() {
-    assert_eq!(lines_beside_an_upgrade(Rules::CURRENT), [[3, 0], [0, 0]]);
+    assert_eq!(lines_beside_an_upgrade(Rules::FIFTH), [[3, 0], [0, 0]]);
 }
 
 /// The lengths that the lines of a caller and its callee take in turn, on a chain that passes the audit.

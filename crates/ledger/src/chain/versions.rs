@@ -4,6 +4,7 @@ use marrowgate_types::Rules;
 
 use crate::Result;
 use crate::engine::procedures::Procedures;
+use crate::legacy::rules5_callees::CALLEES;
 use crate::legacy::{rules1, rules2, rules3, rules4_keys, rules4_motions, rules5_orders};
 use crate::migrate::{migrate, to_rules_3, to_rules_4, to_rules_5, to_rules_6};
 use crate::rules::{BAD_RULES, Rulebook};
@@ -19,16 +20,16 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
             &Procedures {
                 orders: rules4_motions::ORDERS,
                 change_keys: rules4_keys::change,
-                ..Procedures::with(to_rules_4::SUCCESSION)
+                ..Procedures::with(to_rules_4::SUCCESSION, CALLEES)
             }
         }),
         Rules::FIFTH => Ok(const {
             &Procedures {
                 orders: rules5_orders::ORDERS,
-                ..Procedures::with(to_rules_5::SUCCESSION)
+                ..Procedures::with(to_rules_5::SUCCESSION, CALLEES)
             }
         }),
-        Rules::SIXTH => Ok(const { &Procedures::with(to_rules_6::SUCCESSION) }),
+        Rules::SIXTH => Ok(const { &Procedures::with(to_rules_6::SUCCESSION, CALLEES) }),
         #[cfg(debug_assertions)]
         Rules::TRIAL => procedures(Rules::CURRENT),
         _ => Err(BAD_RULES),

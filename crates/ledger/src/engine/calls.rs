@@ -6,8 +6,7 @@
 use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
-use crate::engine::scheduler::blocked::MOST_PROMPT_TRIES;
-use crate::failure::{BadCall, BadUpgrade};
+use crate::failure::BadUpgrade;
 use crate::rules::Rulebook;
 use crate::runtime::execution::{Ending, Execution, FrozenPages, frozen_effects, frozen_input};
 use crate::runtime::host::{Effects, Host};
@@ -29,7 +28,7 @@ pub(crate) enum FirstRun {
     Ended,
     /// It has left no trace until [`Block::make_live`].
     Long(Box<Execution>),
-    /// It has left no trace, because it calls a contract which an upgrade has locked.
+    /// It has left no trace, because it calls a contract which an upgrade of earlier rules has locked.
     Blocked(Blocker),
 }
 
@@ -92,10 +91,8 @@ impl Block {
     }
 
     fn run_request(&mut self, call: &Prepaid, mut request: Request<'_>) -> Result<FirstRun> {
-        if call.has_stepped_aside() {
-            (request.held, request.held_at) =
-                self.world.time_after_passing(call.contract, (call.held, call.held_at))?;
-        }
+        let locked = &self.procedures.callees;
+        (request.held, request.held_at) = (locked.own_time)(&mut self.world, call)?;
         let request = &request;
         let (mut progress, mut for_size) = (self.starting(), Fuel::ZERO);
         let prepared = Execution::start(&mut self.world, request, |code, rulebook| {
@@ -114,8 +111,12 @@ impl Block {
         let nested = if execution.calls_others() {
             let Self { world, code, effort, ledger, .. } = self;
             let mut nest = Nest::new((world, ledger.modules()), (code, effort), request, max_units);
-            nest.first_held = (call.held, call.held_at);
-            nest.has_stepped_aside = call.has_stepped_aside();
+            let earlier_time = |world: &mut World, callers: &[Address], callee| {
+                (locked.callees_time)(world, call, callers, callee)
+            };
+            if execution.host.rulebook.calls.upgrades_lock_callees {
+                nest.earlier_time = Some(&earlier_time);
+            }
             nest.first_run(&mut execution, for_size)?
         } else {
             let ending = execution.run_in_block(self.first_step, max_units, &mut self.effort)?;
@@ -124,16 +125,12 @@ impl Block {
         };
         match nested {
             Nested::Long => Ok(FirstRun::Long(Box::new(execution))),
-            Nested::Blocked(blocker)
-                if self.world.rulebook.calls.outwaits_upgrades
-                    || call.needs.times_blocked < MOST_PROMPT_TRIES =>
-            {
-                Ok(FirstRun::Blocked(blocker))
-            }
-            Nested::Blocked(_) => {
+            Nested::Blocked(blocker) => {
+                let Some(cause) = (locked.gives_up)(&self.world, call) else {
+                    return Ok(FirstRun::Blocked(blocker));
+                };
                 progress.fuel = self.first_step.min(max_units.to_fuel());
-                let times = MOST_PROMPT_TRIES + 1;
-                self.fail_at_once(call, progress, Cause::CannotCall(BadCall::KeptWaiting { times }))
+                self.fail_at_once(call, progress, cause)
             }
             Nested::Ended(ending, fuel) => {
                 progress.fuel = progress.fuel.max(fuel);
@@ -298,15 +295,9 @@ impl Block {
                 code_hash,
             )?;
         }
-        let Staged { storages, payments, times } = staged;
+        (self.procedures.callees.note_times)(&mut self.world, call, context.held_at, &staged)?;
+        let Staged { storages, payments, .. } = staged;
         let callees = Vec::from_iter(storages.keys().copied());
-        if self.world.rulebook.calls.outwaits_upgrades {
-            self.world.facts.note_landing(call.contract, (call.held, context.held_at))?;
-            for (callee, told) in times {
-                self.world.facts.note_landing(callee, told)?;
-                self.world.advance_clock(callee)?;
-            }
-        }
         for (callee, storage) in storages {
             self.write_storage(callee, |landed| {
                 *landed = storage;

@@ -6,6 +6,7 @@
 pub(crate) mod authority;
 pub(crate) mod bill;
 pub(crate) mod block;
+pub(crate) mod callees;
 pub(crate) mod calls;
 mod cancels;
 mod changes;

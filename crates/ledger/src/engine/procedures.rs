@@ -6,6 +6,7 @@
 use marrowgate_types::{Address, Hash, KeyChange, Params, Timestamp, Transaction, Units};
 
 use crate::engine::block::Block;
+use crate::engine::callees::LockedCallees;
 use crate::engine::cancels;
 use crate::engine::orders::{ORDERS, Orders};
 use crate::engine::scheduler::{places, queues, release, shares};
@@ -65,13 +66,14 @@ pub(crate) struct Procedures {
     /// It is told whether the first call of a lane has left.
     pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,
     pub(crate) orders: Orders,
+    pub(crate) callees: LockedCallees,
     /// Makes a change of an account's keys, given the key that has signed it.
     pub(crate) change_keys: ChangeKeys,
 }
 
 impl Procedures {
     /// The engine's own functions.
-    pub(crate) const fn with(succession: Succession) -> Self {
+    pub(crate) const fn with(succession: Succession, callees: LockedCallees) -> Self {
         Self {
             succession,
             first_run: Params::first_run_units,
@@ -83,6 +85,7 @@ impl Procedures {
             hold: release::hold,
             refile: queues::reopen,
             orders: ORDERS,
+            callees,
             change_keys: Keyring::change,
         }
     }

@@ -8,5 +8,6 @@ pub(crate) mod rules2;
 pub(crate) mod rules3;
 pub(crate) mod rules4_keys;
 pub(crate) mod rules4_motions;
+pub(crate) mod rules5_callees;
 mod rules5_motions;
 pub(crate) mod rules5_orders;

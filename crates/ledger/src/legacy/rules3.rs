@@ -22,7 +22,7 @@ pub(crate) const fn procedures(succession: Succession) -> Procedures {
         ahead,
         finish,
         orders: super::rules4_motions::ORDERS,
-        ..Procedures::with(succession)
+        ..Procedures::with(succession, super::rules5_callees::CALLEES)
     }
 }
 

@@ -4,6 +4,7 @@
 //! no open call, no account, and no storage but a little of a treasury's. Its time follows the number
 //! of contracts and waiting calls, and of treasuries' payments and departures.
 
+mod first_clocks;
 mod first_term;
 mod released;
 mod take_over;
@@ -18,7 +19,6 @@ use std::sync::Arc;
 use marrowgate_types::{Address, Rules};
 
 use crate::engine::procedures::Procedures;
-use crate::engine::scheduler::blocked;
 use crate::rules::Rulebook;
 use crate::runtime::modules::Modules;
 use crate::world::World;
@@ -38,7 +38,7 @@ pub(crate) fn migrate(
     let from = std::mem::replace(&mut world.rulebook, to);
     Arc::make_mut(&mut world.charter).rules = to.rules;
     if to.calls.outwaits_upgrades && !from.calls.outwaits_upgrades {
-        blocked::watch_earlier_calls(world)?;
+        first_clocks::set(world)?;
     }
     if to.sets_namesakes_aside && !from.sets_namesakes_aside {
         world.accounts.rows.set_namesakes_aside();

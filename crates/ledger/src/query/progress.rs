@@ -107,11 +107,21 @@ impl State {
 
     /// Up to `limit` lines in the order of their contracts' addresses, from the one after `after`.
     pub fn lines(&self, after: Option<Address>, limit: usize) -> Result<Vec<Line>> {
-        let lines = self.world().lines.rows.rows(&key_after(after)).take(limit).map(|row| {
-            let (key, line) = row?;
-            Ok(Line { contract: Address(key), length: line.len()?, wait: line.turn.wait() })
-        });
-        lines.collect()
+        let (mut world, mut lines) = (self.world(), Vec::new());
+        let mut rows = world.lines.rows.rows(&key_after(after));
+        while lines.len() < limit
+            && let Some((key, line)) = rows.next().transpose()?
+        {
+            // Rules 5 can give one call a line to itself, under its id.
+            if world.contracts.get(key)?.is_some() {
+                lines.push(Line {
+                    contract: Address(key),
+                    length: line.len()?,
+                    wait: line.turn.wait(),
+                });
+            }
+        }
+        Ok(lines)
     }
 
     /// The tip of the call in the contract's line that is next to get a place, if one waits for that.

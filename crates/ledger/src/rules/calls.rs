@@ -31,10 +31,14 @@ pub(crate) struct CallRules {
     pub(crate) numbers_upgrades: bool,
     /// Whether a contract can read [which of its calls were cancelled](crate::world::cancels).
     pub(crate) names_cancels: bool,
+    /// Whether a callable contract's migration may be long, and a callee may be told a time before the present.
+    /// A call goes by the rules that it has pinned.
+    pub(crate) upgrades_lock_callees: bool,
 }
 
 pub(super) const FIRST: CallRules = CallRules::all(false);
 pub(super) const FIFTH: CallRules = CallRules::all(true);
+pub(super) const SIXTH: CallRules = CallRules { upgrades_lock_callees: false, ..FIFTH };
 
 impl CallRules {
     const fn all(holds: bool) -> Self {
@@ -48,6 +52,7 @@ impl CallRules {
             numbers_snapshots_apart: holds,
             numbers_upgrades: holds,
             names_cancels: holds,
+            upgrades_lock_callees: true,
         }
     }
 }

@@ -25,7 +25,7 @@ use crate::world::prepaid::Prepaid;
 use crate::world::request::Request;
 use crate::world::table::decode;
 use crate::world::terms::{Standing, cap};
-use crate::{Cause, Failure, Fault, Result};
+use crate::{BadUpgrade, Cause, Failure, Fault, Result};
 
 const MAX_STACK_FRAMES: usize = 16;
 /// What a frame adds to a receipt beside its name.
@@ -126,7 +126,8 @@ impl Execution {
         let (deployer, height, time) = (row.deployer, world.height, world.time);
         let first_run = world.charter.params.first_run_units();
         // A view is held by no block, and locks nothing however long it takes.
-        let never_locks = row.traits.is_callable && upgrade.is_none() && held_at != Timestamp::ZERO;
+        let may_lock = upgrade.is_some() && rulebook.calls.upgrades_lock_callees;
+        let never_locks = row.traits.is_callable && !may_lock && held_at != Timestamp::ZERO;
         let outlook = row.standing.map(|Standing { cancels, .. }| {
             let cancels_when_held = request.cancels_when_held.unwrap_or(cancels);
             let origin = Origin { nonce, held, cancels, cancels_when_held };
@@ -323,9 +324,13 @@ impl Execution {
             {
                 return Ok(None);
             }
-            Outcome::OutOfFuel => {
-                cap.map_or(Cause::OutOfUnits { max_units }, |cap| Cause::OverCap { cap })
-            }
+            Outcome::OutOfFuel => match cap {
+                None => Cause::OutOfUnits { max_units },
+                Some(first_run) if self.upgrade.is_some() => {
+                    Cause::CannotUpgrade(BadUpgrade::TooLong { first_run })
+                }
+                Some(cap) => Cause::OverCap { cap },
+            },
             Outcome::Trapped(trap) => Cause::Trap(trap),
             Outcome::Stopped(cause) => cause,
         };

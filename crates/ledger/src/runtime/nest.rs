@@ -76,32 +76,19 @@ pub(crate) enum Nested {
     Ended(Ending, Fuel),
     /// It has called nobody, and goes on as a computation.
     Long,
-    /// It must wait for an upgrade. It has left no trace.
+    /// It must wait for an upgrade of earlier rules. It has left no trace.
     Blocked(Blocker),
 }
 
 /// A locked contract that a call needs.
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Blocker {
     pub(crate) contract: Address,
-    /// Whether each caller on the way to it [trusts] its callee.
-    pub(crate) is_trusted: bool,
+    /// The contracts on the way to it.
+    pub(crate) callers: Vec<Address>,
 }
 
-/// Whether two contracts have one deployer and the same deciders, so that those whom the callee's upgrade
-/// holds up can stop it. Anyone can hand an authority to anyone, or to nobody. So the deciders alone would
-/// not do, and one of them must have sent any upgrade that is running.
-pub(crate) fn trusts(world: &mut World, caller: Address, callee: Address) -> Result<bool> {
-    let upgrader = world.schedule.rows.get(callee.0)?.map(|live| live.call.sender);
-    let mut owners = |contract| -> Result<_> {
-        let holder = world.authority(contract)?;
-        let mut board = world.deciders(holder)?;
-        board.members.sort();
-        Ok((world.contract(contract)?.deployer, board.members, board.threshold))
-    };
-    let (own, others) = (owners(caller)?, owners(callee)?);
-    Ok(own == others && own.1.iter().any(|&member| upgrader.is_none_or(|it| it == member)))
-}
+/// Gives the time that a callee is told, from its callers and itself.
+type TellTime<'a> = &'a dyn Fn(&mut World, &[Address], Address) -> Result<Held>;
 
 /// The fuel that a contract and its callees may use.
 #[derive(Clone, Copy)]
@@ -121,10 +108,8 @@ pub(crate) struct Nest<'a> {
     max_units: Units,
     /// A call that is only tried reads what has landed, and waits for no lock.
     pub(crate) is_tried: bool,
-    /// When a block first held the outermost call, whose own contract may be told a later time.
-    pub(crate) first_held: Held,
-    /// Whether it has left its line for an upgrade, which a stranger may have ended when it suited them.
-    pub(crate) has_stepped_aside: bool,
+    /// A callee is told the present, unless earlier rules first held the outermost call.
+    pub(crate) earlier_time: Option<TellTime<'a>>,
     staged: Staged,
     /// The contracts that wait for a callee.
     callers: Vec<Address>,
@@ -150,8 +135,7 @@ impl<'a> Nest<'a> {
             request,
             max_units,
             is_tried,
-            first_held: (request.held, request.held_at),
-            has_stepped_aside: false,
+            earlier_time: None,
             staged,
             callers,
             is_in_view,
@@ -247,9 +231,7 @@ impl<'a> Nest<'a> {
         let (was_in_view, is_in_view) = (self.is_in_view, self.is_in_view || is_view);
         let may_land = !is_in_view && !self.is_tried;
         if may_land && self.world.lock(contract)?.is_some() {
-            let is_trusted =
-                self.world.rulebook.calls.outwaits_upgrades && self.all_trust(contract)?;
-            return Ok(Nested::Blocked(Blocker { contract, is_trusted }));
+            return Ok(Nested::Blocked(Blocker { contract, callers: self.callers.clone() }));
         }
         if value > Amount::ZERO {
             caller.pay(contract, value);
@@ -306,27 +288,15 @@ impl<'a> Nest<'a> {
         Ok(ended)
     }
 
-    /// The time that a callee is told. Its caller has only now chosen what to ask, so waiting elsewhere earns
-    /// none before that of the callee's line, unless the call has only ever been in trusted hands.
+    /// The time that a callee is told. Its caller has only now chosen what to ask, so waiting earns it none.
     fn tell_time(&mut self, callee: Address) -> Result<Held> {
-        let held = self.first_held;
-        let mut time = self.world.line_time(callee)?.max(held);
-        if held < time && !self.has_stepped_aside && self.all_trust(callee)? {
-            time = held;
-        }
+        let time = match self.earlier_time {
+            Some(tell) => tell(self.world, &self.callers, callee)?,
+            None => (self.world.height, self.world.time),
+        };
         let latest = self.staged.times.entry(callee).or_insert(time);
         *latest = time.max(*latest);
         Ok(time)
-    }
-
-    fn all_trust(&mut self, mut callee: Address) -> Result<bool> {
-        for &caller in self.callers.iter().rev() {
-            if !trusts(self.world, caller, callee)? {
-                return Ok(false);
-            }
-            callee = caller;
-        }
-        Ok(true)
     }
 
     fn check(

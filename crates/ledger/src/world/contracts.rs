@@ -50,7 +50,7 @@ pub(crate) struct ContractRow {
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Traits {
     pub(crate) is_upgradable: bool,
-    /// Whether other contracts may call it. Only an upgrade can then lock it.
+    /// Whether other contracts may call it. It then never locks, but for an upgrade before rules 6.
     pub(crate) is_callable: bool,
     pub(crate) approvals: Vec<Approval>,
     /// From rules 5 on.

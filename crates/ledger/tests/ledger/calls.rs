@@ -3,6 +3,7 @@
 mod blocked;
 mod model;
 mod order;
+mod present;
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{BadCall, Cause, Limit, Trap};
@@ -16,7 +17,12 @@ const START: u128 = 100;
 
 /// A chain with one puppet that can lock, and then `count` that can be called. Each holds [`START`].
 fn chain_of(count: usize) -> (Sandbox, Vec<Address>) {
+    chain_under(Rules::CURRENT, count)
+}
+
+fn chain_under(rules: Rules, count: usize) -> (Sandbox, Vec<Address>) {
     let mut chain = Sandbox::new();
+    chain.go_on_under(rules);
     puppets(&mut chain, 0, 0);
     let codes = [LATER_CODE.clone()].into_iter().chain(vec![callable(1); count]);
     let contracts = Vec::from_iter(codes.map(|code| chain.deploy_upgradable(alice(), &code, &[])));

@@ -29,7 +29,7 @@ lock = send(owner.sign(call(contract, "main", units=10**8)), "running")
 expires = net.block(net.height())[1]["time"] + 30 * 86_400_000
 late, again = (owner.sign(upgrade(contract, FIRST, MISTAKE), expires=expires) for _ in range(2))
 send(again, "waiting")
-assert CONTROL or net.change("--rules", "5")
+assert CONTROL or net.change("--rules", "5", "--despite-upgrades")
 assert net.reach(net.height() + 3)
 for _, fields in (again, lock):
     assert owner.do(cancel(fields["nonce"]))["status"] == "succeeded"

@@ -41,7 +41,7 @@ wait_for(lambda: net.status(migration[0]) == "running")
 wait_for(lambda: net.status(bid) == "waiting")
 assert net.reach(net.height() + 3)
 deadline = net.block(net.height())[1]["time"]
-assert CONTROL or "--stay" in sys.argv or net.change("--rules", "5")
+assert CONTROL or "--stay" in sys.argv or net.change("--rules", "5", "--despite-upgrades")
 assert net.reach(net.height() + 3)
 owner.do(cancel(migration[1]["nonce"]))
 told = int.from_bytes(bytes.fromhex(net.ended(bid)["output"]), "little")

@@ -48,7 +48,7 @@ stranger.do(free_relay)
 assert net.reach(net.height() + 2)
 assert not CONTROL or net.change("--rules", "5")
 owner.do(free_auction)
-assert CONTROL or net.change("--rules", "5")
+assert CONTROL or net.change("--rules", "5", "--despite-upgrades")
 assert net.status(direct) == "waiting", "the direct call must run under rules 5"
 first, second = (int.from_bytes(bytes.fromhex(net.ended(it)["output"]), "little") for it in (direct, bid))
 assert net.ended(direct)["ended_height"] <= net.ended(bid)["ended_height"]

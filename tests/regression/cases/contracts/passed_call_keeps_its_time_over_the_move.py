@@ -26,11 +26,11 @@ migration = issuer.sign(upgrade(token, TOKEN, TOKEN, "main", 10**8))
 issuer.post([migration])
 wait_for(lambda: net.status(migration[0]) == "running")
 if CONTROL:
-    change(net, [0], "--rules", 5)
+    change(net, [0], "--rules", 5, "--despite-upgrades")
 (bid,) = user.send(call(auction, "bid"))
 wait_for(lambda: net.status(bid) == "waiting")
 if not CONTROL:
-    change(net, [0], "--rules", 5)
+    change(net, [0], "--rules", 5, "--despite-upgrades")
 settled = user.do(call(auction, "settle"))
 assert net.status(bid) == "waiting"
 issuer.do(cancel(migration[1]["nonce"]))

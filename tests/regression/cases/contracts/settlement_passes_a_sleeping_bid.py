@@ -3,6 +3,7 @@
 The auction does all that the manual asks: it judges by `held_ms`, and refuses bids once it is settled.
 Under rules 4 the bid waits in the auction's line, ahead of the settlement, and counts. Under rules 5 it
 sleeps in the wallet's, and the auction's line runs first. With --control the wallet is a stranger's.
+Under rules 6 the migration cannot lock the auction.
 """
 
 from harness.case import CONTROL, say, verdict, wait_for
@@ -33,7 +34,11 @@ def wait(sender: Account, action: Action) -> str:
 
 migration = owner.sign(upgrade(auction, AUCTION, AUCTION, "main", 10**8))
 owner.post([migration])
-wait_for(lambda: net.status(migration[0]) == "running")
+wait_for(lambda: net.status(migration[0]) in ("running", "failed"))
+if net.status(migration[0]) == "failed":
+    assert "never locks" in net.ended(migration[0])["failure"]["message"]
+    refused = bidder.do(call(wallet, "bid"))["status"] != "succeeded"
+    verdict(refused, "the timely bid was refused", "the long migration fails, and the bid counts at once")
 bid = wait(bidder, call(wallet, "bid"))
 assert net.reach(net.height() + 10)
 settlement = wait(stranger, call(auction, "settle"))

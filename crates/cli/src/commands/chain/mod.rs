@@ -1,5 +1,6 @@
 //! `marrowgate chain`: changing the producers, the parameters, the steward or the rules.
 
+mod open_upgrades;
 mod restart;
 mod words;
 
@@ -16,6 +17,7 @@ use marrowgate_types::{
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use self::open_upgrades::Despite;
 use self::words::{Progress, Report, Words};
 use super::init::Card;
 use crate::Global;
@@ -43,6 +45,8 @@ enum Command {
     Approve {
         /// The id that `chain propose` printed
         proposal: Hash,
+        #[command(flatten)]
+        despite: Despite,
         #[command(flatten)]
         wait: WaitArgs,
     },
@@ -74,6 +78,8 @@ struct Propose {
     #[arg(long, value_name = "VERSION", groups = ["change", "other"])]
     rules: Option<u16>,
     #[command(flatten)]
+    despite: Despite,
+    #[command(flatten)]
     wait: WaitArgs,
 }
 
@@ -81,7 +87,9 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
         Command::Show => super::block_on(show(global)),
         Command::Propose(args) => super::block_on(propose(args, global)),
-        Command::Approve { proposal, wait } => super::block_on(approve(proposal, &wait, global)),
+        Command::Approve { proposal, despite, wait } => {
+            super::block_on(approve(proposal, &despite, &wait, global))
+        }
         // It reads the continuous backup, which has a runtime of its own.
         Command::Restart(command) => restart::run(command, global),
     }
@@ -202,12 +210,18 @@ async fn propose(args: Propose, global: &Global) -> anyhow::Result<()> {
     let present = epochs.current();
     let checked = change.check(present).and(change.check_price(present.params.unit_price, genesis));
     checked.context("this change is refused, and nothing was sent")?;
+    args.despite.check(&session.client, &change).await?;
     eprintln!("proposing to {}", Words(&chain, &change));
     take(&session, global.sender()?, &chain, ChangeStep::Propose { epoch: chain.epoch, change })
         .await
 }
 
-async fn approve(proposal: Hash, wait: &WaitArgs, global: &Global) -> anyhow::Result<()> {
+async fn approve(
+    proposal: Hash,
+    despite: &Despite,
+    wait: &WaitArgs,
+    global: &Global,
+) -> anyhow::Result<()> {
     let session = Session::open(global, wait).await?;
     let mut chain = session.client.chain().await?;
     if Progress::of(&chain, proposal).is_decided() {
@@ -222,6 +236,7 @@ async fn approve(proposal: Hash, wait: &WaitArgs, global: &Global) -> anyhow::Re
     // So the words are those of the change that is approved, whatever the node says.
     let id = change.id(session.client.genesis().await?.chain(), chain.epoch);
     ensure!(id == proposal, "the node shows another change under this id: ask another node");
+    despite.check(&session.client, &change).await?;
     eprintln!("approving to {}", Words(&chain, &change));
     if change.newcomer().is_some() {
         let has_spoken = |it: &ChainInfo| !Progress::of(it, proposal).lacks_newcomer();

@@ -1,7 +1,6 @@
 //! Decides what runs in a block: which computations get places and spare units, and which waiting
 //! calls leave their lines.
 
-pub(crate) mod blocked;
 pub(crate) mod estimates;
 pub(crate) mod freezing;
 pub(crate) mod places;

@@ -6,13 +6,13 @@
 
 use marrowgate_types::{Address, Amount, Hash, Units};
 
-use super::blocked::{Spot, wait_for};
 use super::estimates;
 use super::places::{
     claimants, finds_place, has_open_place, is_kept_free, lane_for_place, next_claimant,
 };
 use super::queues::{refile, reopen};
 use crate::engine::block::Block;
+use crate::engine::callees::Spot;
 use crate::engine::calls::FirstRun;
 use crate::runtime::nest::Blocker;
 use crate::world::World;
@@ -33,7 +33,6 @@ const ROOM: u64 = 16;
 const SURPRISE: u64 = 4;
 
 /// What came of trying a call. Unless it began, its run has left no trace.
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum Tried {
     Began,
     /// It is long, and found no place.
@@ -102,6 +101,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
             Tried::NoPlace => (lane_for_place(&block.world, &call), Wait::Place),
             Tried::Blocked(blocker) => {
                 let spot = Spot::New(lane_for_turn(&mut block.world, &call)?);
+                let wait_for = block.procedures.callees.wait_for;
                 return wait_for(block, blocker, Parked::new(call, input), spot).map(drop);
             }
         }
@@ -124,13 +124,14 @@ fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> 
     let (ticket, parked) = block.head(contract, lane)?;
     let (call, own) = (&parked.call, parked.call.contract);
     let tried = match own != contract && block.world.lock(own)?.is_some() {
-        true => Tried::Blocked(Blocker { contract: own, is_trusted: true }),
+        true => Tried::Blocked(Blocker { contract: own, callers: Vec::new() }),
         false => begin(block, call, &parked.input()?, granted)?,
     };
     match tried {
         Tried::Began if block.world.lock(own)?.is_some() => {}
         Tried::Began => block.world.open_calls.set(call.key(), None),
         Tried::Blocked(blocker) => {
+            let wait_for = block.procedures.callees.wait_for;
             if !wait_for(block, blocker, parked, Spot::Head { line: contract, ticket })? {
                 return Ok(false);
             }

@@ -10,7 +10,6 @@
 
 use marrowgate_types::{Params, Transaction, Units};
 
-use super::blocked::wake;
 use super::release::{grant_places, release, serve_reserved};
 use crate::Result;
 use crate::engine::block::Block;
@@ -118,7 +117,7 @@ pub(crate) fn helping(
     let began = block.effort.spent();
     let lines = size.saturating_sub(began).max(for_steps / 2);
     block.effort.offer(lines / 8);
-    wake(block)?;
+    (block.procedures.callees.wake)(block)?;
     serve_reserved(block, lines / 4)?;
     block.effort.offer(lines / 4);
     grant_places(block)?;

@@ -24,6 +24,7 @@ pub(crate) const PROCEDURES: Procedures = Procedures {
     queue,
     change_keys: super::rules4_keys::change,
     orders: super::rules4_motions::ORDERS,
+    callees: super::rules5_callees::CALLEES,
     ahead,
     order: |transactions| transactions,
     finish,

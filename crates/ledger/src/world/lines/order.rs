@@ -1,4 +1,4 @@
-//! The time that a callee is told, and the lines that sleep for its upgrade. From rules 5 on.
+//! The time that a callee is told, and the lines that sleep for its upgrade. Only rules 5 make these.
 //!
 //! No contract is told a time before a block first held the transaction. A call that has waited outside the
 //! contract's line may be told a later one, but none past the [time of that line](World::line_time).

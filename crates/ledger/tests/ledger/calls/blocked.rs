@@ -1,10 +1,10 @@
-//! A call whose callee is in an upgrade is never dropped, and misleads no contract about its order.
+//! Under rules 5, a call whose callee is in an upgrade is never dropped, and misleads no contract about its order.
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{BadCall, Cause, Receipt, Status, Wait};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, Rules, TxId, Units};
 
-use super::{START, chain_of};
+use super::{START, chain_under};
 use crate::puppet::*;
 
 fn long_upgrade(chain: &Sandbox, contract: Address, version: u8) -> Action {
@@ -15,7 +15,7 @@ fn long_upgrade(chain: &Sandbox, contract: Address, version: u8) -> Action {
 
 #[test]
 fn callers_of_a_strangers_contract_that_is_being_upgraded_wait_in_its_line_and_hold_up_nobody() {
-    let (mut chain, contracts) = chain_of(1);
+    let (mut chain, contracts) = chain_under(Rules::FIFTH, 1);
     let (caller, callee) = (chain.deploy(bob(), &LATER_CODE, &[]), contracts[1]);
     chain.fund(caller, Amount(START));
     let computation = chain.send(alice(), long_upgrade(&chain, callee, 2));
@@ -53,7 +53,7 @@ fn a_call_keeps_its_place_if_its_contract_chose_the_callee_and_else_takes_the_ti
     for (deployer, is_named, keeps_place) in
         [(alice(), false, true), (bob(), true, false), (bob(), false, false)]
     {
-        let (mut chain, contracts) = chain_of(1);
+        let (mut chain, contracts) = chain_under(Rules::FIFTH, 1);
         let token = contracts[1];
         let auction = chain.deploy(deployer, &LATER_CODE, is_named.then_some(token).as_slice());
         chain.send(alice(), long_upgrade(&chain, token, 2));
@@ -70,7 +70,7 @@ fn a_call_keeps_its_place_if_its_contract_chose_the_callee_and_else_takes_the_ti
 
 #[test]
 fn a_line_sleeps_only_for_as_long_as_its_first_call_is_there() {
-    let (mut chain, contracts) = chain_of(1);
+    let (mut chain, contracts) = chain_under(Rules::FIFTH, 1);
     chain.reserve(&contracts[..1]);
     let computation = endless_upgrade(&mut chain, contracts[1]);
     let first =
@@ -87,7 +87,7 @@ fn a_line_sleeps_only_for_as_long_as_its_first_call_is_there() {
 #[test]
 fn a_callee_whose_authority_has_gone_to_another_holds_up_nobody() {
     for blocks_before in [0, 3] {
-        let (mut chain, contracts) = chain_of(1);
+        let (mut chain, contracts) = chain_under(Rules::FIFTH, 1);
         let [caller, callee] = contracts[..] else { unreachable!() };
         endless_upgrade(&mut chain, callee);
         let first = send(&mut chain, bob(), script().invoke(callee, &script(), Some(0)).on(caller));
@@ -103,7 +103,7 @@ fn a_callee_whose_authority_has_gone_to_another_holds_up_nobody() {
 #[test]
 fn an_upgrade_that_nobody_can_stop_holds_up_nobody() {
     for authority in [None, Some(member(1))] {
-        let (mut chain, contracts) = chain_of(1);
+        let (mut chain, contracts) = chain_under(Rules::FIFTH, 1);
         let [caller, callee] = contracts[..] else { unreachable!() };
         endless_upgrade(&mut chain, callee);
         for contract in [caller, callee] {
@@ -118,7 +118,7 @@ fn an_upgrade_that_nobody_can_stop_holds_up_nobody() {
 
 #[test]
 fn a_line_wakes_when_its_callees_upgrade_ends_however_long_that_took() {
-    let (mut chain, contracts) = chain_of(1);
+    let (mut chain, contracts) = chain_under(Rules::FIFTH, 1);
     let upgrade = endless_upgrade(&mut chain, contracts[1]);
     let callers = [(); 3].map(|()| chain.deploy(alice(), &LATER_CODE, &[]));
     let asking = script().invoke(contracts[1], &script(), Some(0));
@@ -151,6 +151,8 @@ fn outwait(rules: Rules, deployer: Address) -> (Receipt, usize) {
     for turn in 1..150 {
         let next = endless_upgrade(&mut chain, callees[turn % 2]);
         cancel(&mut chain, std::mem::replace(&mut upgrade, next));
+        let lines = chain.state().lines(None, 9).unwrap();
+        assert!(lines.iter().all(|it| it.contract.0 != id.0), "a call is listed as a contract");
         receipts += chain.block().receipts.iter().filter(|it| it.id == id).count();
     }
     cancel(&mut chain, upgrade);
@@ -163,7 +165,7 @@ fn outwait(rules: Rules, deployer: Address) -> (Receipt, usize) {
 #[test]
 fn a_call_outwaits_any_number_of_upgrades_for_its_usual_fee_and_fills_no_blocks_meanwhile() {
     for deployer in [alice(), bob()] {
-        let (receipt, receipts) = outwait(Rules::CURRENT, deployer);
+        let (receipt, receipts) = outwait(Rules::FIFTH, deployer);
         assert_eq!(receipt.status, Status::Succeeded);
         assert!(receipts <= 8, "{receipts}");
     }

@@ -81,6 +81,8 @@ fn scripted(orders: &[Order], contracts: &[Address]) -> Script {
 struct Model {
     /// Under rules 4 even a stranger's callee has its caller's time, and each call beneath a view is a view.
     is_isolated: bool,
+    /// Whether a callee of the same deployer is told the call's own time.
+    has_trust: bool,
     balances: [u128; 5],
     stored: BTreeMap<usize, u8>,
     events: Vec<(usize, Vec<u8>)>,
@@ -123,7 +125,9 @@ impl Model {
                 Order::Invoke(to, value, inner) => {
                     pay(self, *to, value.unwrap_or(0))?;
                     let stack = [stack, &[*to]].concat();
-                    let keeps_time = held_ms > 0 && stack.iter().all(|&it| it < FIRST_STRANGERS);
+                    let keeps_time = self.has_trust
+                        && held_ms > 0
+                        && stack.iter().all(|&it| it < FIRST_STRANGERS);
                     let callee = match value {
                         Some(_) if self.is_isolated && !keeps_time => {
                             self.obey(&stack, [now_ms; 2], inner)
@@ -144,13 +148,19 @@ impl Model {
 
 /// Compares a call that was held at `held_ms`, and has ended in the last block, with the model.
 fn compare(
-    (chain, is_isolated): (&Sandbox, bool),
+    (chain, expected): (&Sandbox, Rules),
     contracts: &[Address],
     orders: &[Order],
     (receipt, held_ms): (Receipt, u64),
 ) -> TestCaseResult {
-    let untouched =
-        Model { is_isolated, balances: [START; 5], stored: BTreeMap::new(), events: Vec::new() };
+    let (is_isolated, has_trust) = (expected > Rules::FOURTH, expected == Rules::FIFTH);
+    let untouched = Model {
+        is_isolated,
+        has_trust,
+        balances: [START; 5],
+        stored: BTreeMap::new(),
+        events: Vec::new(),
+    };
     let mut model = untouched.clone();
     let succeeds = model.obey(&[0], [held_ms, chain.state().time().0], orders).is_some();
     prop_assert_eq!(receipt.failure().is_none(), succeeds, "{:?}", receipt.failure());
@@ -163,6 +173,7 @@ fn compare(
     let events = receipt.call().unwrap().events.iter();
     let found = Model {
         is_isolated,
+        has_trust,
         balances: std::array::from_fn(|at| chain.balance(contracts[at]).0),
         stored: (0..5).filter_map(stored).collect(),
         events: events.map(|it| (number(it.callee()), it.data.clone())).collect(),
@@ -176,8 +187,7 @@ fn compare(
 
 /// Runs the orders at once, cut, as a simulation, and after a wait for a lock. The model is that of `expected`.
 fn check([rules, expected]: [Rules; 2], orders: &[Order], cut: u64) -> TestCaseResult {
-    let (mut chain, is_isolated) =
-        (funded_under(rules, Params::default()), expected > Rules::FOURTH);
+    let mut chain = funded_under(rules, Params::default());
     let contracts: [Address; 5] = std::array::from_fn(|at| {
         let code = if at == 0 { LATER_CODE.clone() } else { callable(1) };
         let cap = with_section("marrowgate.caps", &encode(&(CAPS[at], 3u8, *b"run")));
@@ -195,13 +205,13 @@ fn check([rules, expected]: [Rules; 2], orders: &[Order], cut: u64) -> TestCaseR
         (receipt.failure(), receipt.fee),
         (simulated.result.as_ref().err(), simulated.fee)
     );
-    compare((&chain, is_isolated), &contracts, orders, (receipt, chain.state().time().0))?;
+    compare((&chain, expected), &contracts, orders, (receipt, chain.state().time().0))?;
 
     send(&mut locked, alice(), script().idle(2_100).on(contracts[0]));
     let id = send(&mut locked, bob(), call);
     let receipt = locked.wait(id);
     prop_assert!(locked.state().time() > chain.state().time());
-    compare((&locked, is_isolated), &contracts, orders, (receipt, chain.state().time().0))
+    compare((&locked, expected), &contracts, orders, (receipt, chain.state().time().0))
 }
 
 proptest! {
@@ -213,7 +223,8 @@ proptest! {
     }
 
     #[test]
-    fn so_it_does_under_rules_4(orders in orders(), cut in 1..50_000u64) {
+    fn so_it_does_under_rules_4_and_5(orders in orders(), cut in 1..50_000u64) {
+        check([Rules::FIFTH; 2], &orders, cut)?;
         check([Rules::FOURTH; 2], &orders, cut)?;
     }
 }

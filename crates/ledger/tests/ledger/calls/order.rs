@@ -1,4 +1,4 @@
-//! However calls reach a contract, none is dated back, and a busy callee makes none of them late.
+//! Under rules 5, however calls reach a contract, none is dated back, and a busy callee makes none of them late.
 
 use std::collections::BTreeMap;
 
@@ -54,7 +54,7 @@ fn code(has_board: bool) -> Vec<u8> {
 }
 
 /// Each contract on the path announces when it is told that the call was held.
-fn along(path: &[Address]) -> Script {
+pub(super) fn along(path: &[Address]) -> Script {
     let own = script().op(Op::Context, &[SCRATCH + 8]).op(Op::Event, &[0, 0, SCRATCH + 152, 8]);
     match path {
         [_, next, ..] => own.invoke(*next, &along(&path[1..]), Some(0)),
@@ -62,13 +62,13 @@ fn along(path: &[Address]) -> Script {
     }
 }
 
-fn told(receipt: &Receipt) -> impl Iterator<Item = (Address, u64)> {
+pub(super) fn told(receipt: &Receipt) -> impl Iterator<Item = (Address, u64)> {
     let call = receipt.call().unwrap();
     let time = |data: &[u8]| u64::from_le_bytes(data.try_into().unwrap());
     call.events.iter().map(move |it| (it.callee().unwrap_or(call.contract), time(&it.data)))
 }
 
-fn slow_chain(deployers: [Address; CONTRACTS]) -> (Sandbox, [Address; CONTRACTS]) {
+pub(super) fn slow_chain(deployers: [Address; CONTRACTS]) -> (Sandbox, [Address; CONTRACTS]) {
     chain_with(deployers, false)
 }
 
@@ -89,7 +89,7 @@ fn chain_with(
     (chain, contracts)
 }
 
-fn upgrade(call: Call) -> Action {
+pub(super) fn upgrade(call: Call) -> Action {
     upgrade_to(code(false), call)
 }
 
@@ -97,7 +97,7 @@ fn upgrade_to(code: Vec<u8>, call: Call) -> Action {
     Action::Upgrade { call, replaces: Hash::of(&code), code, max_memory_mib: None }
 }
 
-fn flood(chain: &mut Sandbox, contract: Address, count: usize) -> Vec<TxId> {
+pub(super) fn flood(chain: &mut Sandbox, contract: Address, count: usize) -> Vec<TxId> {
     let call = along(&[]).idle(TOIL_UNITS).on(contract);
     Vec::from_iter((0..count).map(|_| send(chain, customer(), call.clone())))
 }
@@ -260,12 +260,12 @@ fn a_flood_of_any_contract_that_it_calls_makes_no_relayed_call_late() {
     }
 }
 
-fn blocks(chain: &mut Sandbox, count: usize) -> u64 {
+pub(super) fn blocks(chain: &mut Sandbox, count: usize) -> u64 {
     (0..count).for_each(|_| _ = chain.block());
     chain.state().time().0
 }
 
-fn last_told(chain: &mut Sandbox, id: TxId) -> u64 {
+pub(super) fn last_told(chain: &mut Sandbox, id: TxId) -> u64 {
     told(&chain.wait(id)).last().unwrap().1
 }
 

@@ -1,6 +1,10 @@
-//! Where a call waits that has found a callee in an upgrade. Its run is undone, and is not paid for.
+//! Calls whose callee an upgrade has locked, which can happen only under rules 4 and 5.
 //!
-//! If the callee is [trusted](Blocker::is_trusted), the call keeps its place and its line *sleeps*. Any
+//! Later rules come here just for what those have left: a migration that was running at the move, and the calls
+//! that were waiting.
+//!
+//! A blocked call's run is undone, and is not paid for. If each caller on its way [trusts] its callee, the call
+//! keeps its place and its line *sleeps*. Any
 //! other callee may be a stranger's, whose upgrade never ends. So the call *steps aside* into the callee's
 //! line, where it goes before that contract's next upgrade, and later calls to its own contract pass it.
 //!
@@ -8,41 +12,90 @@
 //! of its own, and the end of an upgrade no longer wakes it. A line sleeps for an eighth of the time that its call
 //! has waited, so its tries grow ever rarer.
 
-use marrowgate_types::{Address, Height};
+use marrowgate_types::{Address, Height, Timestamp};
 
-use super::queues::{refile, reopen};
 use crate::engine::block::Block;
-use crate::runtime::nest::{Blocker, trusts};
+use crate::engine::callees::{LockedCallees, Spot};
+use crate::engine::scheduler::queues::{refile, reopen};
+use crate::runtime::nest::{Blocker, Staged};
 use crate::world::World;
-use crate::world::lines::order::{EARLIEST, Sleep};
+use crate::world::lines::order::{Held, Sleep};
 use crate::world::lines::{Lane, Queue, Turn};
 use crate::world::parked::Parked;
-use crate::world::prepaid::{Flags, Progress};
-use crate::{Entry, Fault, Result, Status, Wait};
+use crate::world::prepaid::{Flags, Prepaid, Progress};
+use crate::{BadCall, Cause, Entry, Fault, Result, Status, Wait};
+
+pub(crate) const CALLEES: LockedCallees =
+    LockedCallees { gives_up, wait_for, wake, own_time, callees_time, note_times };
 
 /// Under rules 4, a call that is blocked once more fails.
-pub(crate) const MOST_PROMPT_TRIES: u8 = 8;
+const MOST_PROMPT_TRIES: u8 = 8;
 /// Looking at a line that is asleep, and putting it back in the queues.
 const WAKING: u64 = 30_000;
 
-/// Where a call was when it was tried.
-#[derive(Clone, Copy)]
-pub(super) enum Spot {
-    /// It is new, and would join this lane.
-    New(Lane),
-    Head {
-        line: Address,
-        ticket: u64,
-    },
+/// Whether two contracts have one deployer and the same deciders, so that those whom the callee's upgrade
+/// holds up can stop it. Anyone can hand an authority to anyone, or to nobody. So the deciders alone would
+/// not do, and one of them must have sent any upgrade that is running.
+fn trusts(world: &mut World, caller: Address, callee: Address) -> Result<bool> {
+    let upgrader = world.schedule.rows.get(callee.0)?.map(|live| live.call.sender);
+    let mut owners = |contract| -> Result<_> {
+        let holder = world.authority(contract)?;
+        let mut board = world.deciders(holder)?;
+        board.members.sort();
+        Ok((world.contract(contract)?.deployer, board.members, board.threshold))
+    };
+    let (own, others) = (owners(caller)?, owners(callee)?);
+    Ok(own == others && own.1.iter().any(|&member| upgrader.is_none_or(|it| it == member)))
+}
+
+fn all_trust(world: &mut World, callers: &[Address], mut callee: Address) -> Result<bool> {
+    for &caller in callers.iter().rev() {
+        if !trusts(world, caller, callee)? {
+            return Ok(false);
+        }
+        callee = caller;
+    }
+    Ok(true)
+}
+
+fn own_time(world: &mut World, call: &Prepaid) -> Result<Held> {
+    let held = (call.held, call.held_at);
+    if call.has_stepped_aside() { world.time_after_passing(call.contract, held) } else { Ok(held) }
+}
+
+/// Its caller has only now chosen what to ask, so waiting elsewhere earns no time before that of the callee's
+/// line, unless the call has only ever been in trusted hands.
+fn callees_time(
+    world: &mut World,
+    call: &Prepaid,
+    callers: &[Address],
+    callee: Address,
+) -> Result<Held> {
+    let held = (call.held, call.held_at);
+    let time = world.line_time(callee)?.max(held);
+    let is_trusted = held < time && !call.has_stepped_aside() && all_trust(world, callers, callee)?;
+    Ok(if is_trusted { held } else { time })
+}
+
+fn note_times(world: &mut World, call: &Prepaid, told: Timestamp, staged: &Staged) -> Result<()> {
+    if world.rulebook.calls.outwaits_upgrades {
+        world.facts.note_landing(call.contract, (call.held, told))?;
+        for (&callee, &told) in &staged.times {
+            world.facts.note_landing(callee, told)?;
+            world.advance_clock(callee)?;
+        }
+    }
+    Ok(())
+}
+
+fn gives_up(world: &World, call: &Prepaid) -> Option<Cause> {
+    let waits =
+        world.rulebook.calls.outwaits_upgrades || call.needs.times_blocked < MOST_PROMPT_TRIES;
+    (!waits).then_some(Cause::CannotCall(BadCall::KeptWaiting { times: MOST_PROMPT_TRIES + 1 }))
 }
 
 /// Has a call wait for the contract that it needs, and says whether it has left its `spot` for that.
-pub(super) fn wait_for(
-    block: &mut Block,
-    blocker: Blocker,
-    mut parked: Parked,
-    spot: Spot,
-) -> Result<bool> {
+fn wait_for(block: &mut Block, blocker: Blocker, mut parked: Parked, spot: Spot) -> Result<bool> {
     let (callee, call, world) = (blocker.contract, &mut parked.call, &mut block.world);
     let (own, outwaits) = (call.contract, world.rulebook.calls.outwaits_upgrades);
     let upgrade = world.lock(callee)?.ok_or(Fault::Corrupt("lock"))?;
@@ -50,8 +103,9 @@ pub(super) fn wait_for(
         Spot::New(lane) => (own, lane, Entry::Parked),
         Spot::Head { line, ticket } => (line, Lane::of(ticket), Entry::Updated),
     };
+    let is_trusted = outwaits && all_trust(world, &blocker.callers, callee)?;
     // One that has stepped aside may be of any age, and its line would sleep in proportion.
-    let stays = outwaits && blocker.is_trusted && line == own && !call.has_stepped_aside();
+    let stays = is_trusted && line == own && !call.has_stepped_aside();
     call.needs.times_blocked = call.needs.times_blocked.saturating_add(u8::from(callee != own));
     let is_prompt = call.needs.times_blocked <= MOST_PROMPT_TRIES;
     if outwaits {
@@ -99,7 +153,7 @@ fn next_look(world: &World, since: Height) -> Height {
 
 /// Looks at the lines whose sleep is over, as far as effort is on offer, and wakes those whose callee is free
 /// or is no longer trusted.
-pub(super) fn wake(block: &mut Block) -> Result<()> {
+fn wake(block: &mut Block) -> Result<()> {
     let Block { world, effort, .. } = block;
     while effort.is_on_offer()
         && let Some(line) = world.lines.first(Queue::ByWaking, &[])?
@@ -116,31 +170,6 @@ pub(super) fn wake(block: &mut Block) -> Result<()> {
         } else {
             reopen(world, line, true)?;
             world.rouse_sleeper(sleep.callee)?;
-        }
-    }
-    Ok(())
-}
-
-/// In the move to rules 5, begins to note what passes the calls that have already waited for a callee.
-/// A line that holds one gets a clock: the time of the call that locks it, or of an earlier one that waits.
-/// That of a moving line is set by the next call that it runs.
-pub(crate) fn watch_earlier_calls(world: &mut World) -> Result<()> {
-    for line in world.lines.rows.rows(&[]) {
-        let (contract, line) = line?;
-        let lock = world.schedule.rows.get(contract)?;
-        let mut clock = lock.map_or(EARLIEST, |it| (it.call.held, it.call.held_at));
-        let mut needs_clock = false;
-        for waiting in line.iter() {
-            let (_, Parked { call, .. }) = waiting?;
-            if call.has_stepped_aside() {
-                world.facts.watch_order(call.contract)?;
-                needs_clock = true;
-            } else {
-                clock = clock.min((call.held, call.held_at));
-            }
-        }
-        if needs_clock {
-            world.facts.set_clock(Address(contract), clock)?;
         }
     }
     Ok(())
