@@ -94,7 +94,7 @@ export class PublishedImport {
 
   /** A bound on the fees of loading and clearing, which is found without encoding every chunk. */
   maxFee(unitPrice: Amount): bigint {
-    const fee = (call: Call) => BigInt(maxFee(call, unitPrice));
+    const fee = (call: Call) => BigInt(maxFee(call, unitPrice, false, true));
     const empty = this.#load(0, []);
     const changes = {
       ...empty,

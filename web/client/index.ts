@@ -29,6 +29,7 @@ export {
   highestUnitPrice,
   isSigned,
   maxFee,
+  maxPrice,
   nonceOf,
   Signer,
   signBody,

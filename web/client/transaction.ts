@@ -28,6 +28,7 @@ const SIGNATURE_BYTES = 64;
 const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + SIGNATURE_BYTES;
 const SALT_BYTES = 8;
 const KEY_BYTES = 32;
+const PRICE_BYTES = 8;
 /** Above those who count from zero, and far enough below 2^53 to stay exact. */
 const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 /** Salts lie from here to twice this: as times, between the years 6000 and 11000. */
@@ -152,11 +153,17 @@ function pays(action: Action): boolean {
 }
 
 /** The most that a signer's call can cost. A node refuses it from a sender who has less. */
-export function maxFee(call: Call, unitPrice: Amount, isMember = false): Amount {
+export function maxFee(
+  call: Call,
+  unitPrice: Amount,
+  isMember = false,
+  hasMaxPrice = false,
+): Amount {
   const bytes =
     ENVELOPE_BYTES +
     (pays(call) ? SALT_BYTES : 0) +
     (isMember ? KEY_BYTES : 0) +
+    (hasMaxPrice ? PRICE_BYTES : 0) +
     encodeAction(call).length;
   const size = Math.ceil(bytes / BYTES_PER_UNIT);
   return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid(call, unitPrice)}`;
@@ -231,6 +238,7 @@ export class Signer<K extends SigningKey = Key> {
   #account: Address | undefined;
   readonly #salt: number | null;
   #nonce: bigint;
+  #maxPrice: Amount | undefined;
 
   /** A `firstNonce` is for a key's only user, who needs no salt. */
   constructor(
@@ -248,6 +256,12 @@ export class Signer<K extends SigningKey = Key> {
   /** From now on it signs for a member's account that has its key among its keys. */
   forAccount(account: Address): this {
     this.#account = account === this.#key.address ? undefined : account;
+    return this;
+  }
+
+  /** From now on, what it signs fails at a higher unit price than this. `maxPrice` gives one. */
+  limitPrice(maxPrice: Amount | undefined): this {
+    this.#maxPrice = maxPrice;
     return this;
   }
 
@@ -283,6 +297,7 @@ export class Signer<K extends SigningKey = Key> {
       nonce: whole(this.#nonce++),
       expires: expires !== null ? whole(expires) : pays(action) ? this.#salt : null,
       ...(this.#account ? { key: this.#key.address } : {}),
+      ...(this.#maxPrice === undefined ? {} : { max_price: this.#maxPrice }),
       ...copy(conditions),
       action: copy(action),
     };
@@ -297,4 +312,9 @@ export function highestUnitPrice({ params, changes, proposals }: ChainInfo): Amo
   return [...changes.filter((it) => it.first_height === null), ...proposals]
     .flatMap(({ change }) => ("params" in change ? [change.params.unit_price] : []))
     .reduce((most, it) => (BigInt(it) > BigInt(most) ? it : most), params.unit_price);
+}
+
+/** The price to sign so that a fee at `highestUnitPrice` is never passed, unless the rules have none. */
+export function maxPrice(chain: ChainInfo): Amount | undefined {
+  return chain.rules >= 6 ? highestUnitPrice(chain) : undefined;
 }

@@ -112,14 +112,17 @@ export async function signAndSend(
   from: Address,
   action: Action,
   about: Pick<Note, "subject" | "choice" | "name" | "link" | "time" | "amount">,
-  given: { key?: SigningKey; nonce?: number } = {},
+  given: { key?: SigningKey; nonce?: number; maxPrice?: Amount } = {},
 ): Promise<void> {
   const chain = chainId(await node.genesis());
   // A node's denial would leave the outcome in doubt.
   if (action.type !== "keys" && (await isFrozen(from))) throw new Error("your account is frozen");
   const key = given.key ?? (await signingKeyOf(from));
   if (!key) throw new Error("the key is no longer open");
-  const transaction = await node.sign(new Signer(chain, key, given.nonce).forAccount(from), action);
+  const transaction = await node.sign(
+    new Signer(chain, key, given.nonce).forAccount(from).limitPrice(given.maxPrice),
+    action,
+  );
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];
   rewrite((all) => [...all, { ...about, id, from, nonce: String(transaction.nonce) }]);

@@ -55,6 +55,11 @@ impl ChainInfo {
             _ => highest,
         })
     }
+
+    /// The `max_price` to sign so that a fee at that price is never passed, unless the rules have none.
+    pub fn max_price(&self) -> Option<u64> {
+        u64::try_from(self.highest_unit_price().0).ok().filter(|_| self.rules >= Rules::SIXTH)
+    }
 }
 
 /// A producer that has a seat.

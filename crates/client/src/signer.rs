@@ -10,11 +10,14 @@
 //! then meet on one nonce, they are two transactions, and one of them fails and says so.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use marrowgate_api::{BasisRequest, ErrorCode, Level, OrderTerms};
-use marrowgate_types::{Action, Address, Amount, Body, ChainId, Conditions, Nonce, Oversized};
+use marrowgate_types::{
+    Action, Address, Amount, Basis, Body, ChainId, Conditions, Nonce, Oversized,
+};
 use marrowgate_types::{COUNTED_NONCES, NONCES_PER_WORD, SecretKey, Timestamp, Transaction, Units};
 
 use crate::{Client, NonceUse, Result};
@@ -35,6 +38,7 @@ pub struct Signer {
     account: Option<Address>,
     next_nonce: AtomicU64,
     salt: Option<Timestamp>,
+    max_price: OnceLock<u64>,
 }
 
 impl Signer {
@@ -50,7 +54,14 @@ impl Signer {
 
     /// A signer that counts from `first`, for a key's only user.
     pub fn starting_at(chain: ChainId, key: SecretKey, first: Nonce) -> Self {
-        Self { chain, key, account: None, next_nonce: AtomicU64::new(first.0), salt: None }
+        Self {
+            chain,
+            key,
+            account: None,
+            next_nonce: AtomicU64::new(first.0),
+            salt: None,
+            max_price: OnceLock::new(),
+        }
     }
 
     /// The same key, signing for a member's account that has it among its keys.
@@ -62,6 +73,12 @@ impl Signer {
     /// The account for which it signs.
     pub fn address(&self) -> Address {
         self.account.unwrap_or_else(|| self.key.address())
+    }
+
+    /// Has all that it signs from now on fail at a higher unit price, and pay no more than this one. That needs
+    /// rules 6: see [`ChainInfo::max_price`](marrowgate_api::ChainInfo::max_price). Only the first limit counts.
+    pub fn limit_price(&self, max_price: u64) {
+        _ = self.max_price.set(max_price);
     }
 
     fn take_nonce(&self) -> Nonce {
@@ -90,18 +107,19 @@ impl Signer {
         expires: Option<Timestamp>,
         action: Action,
     ) -> Result<Transaction, Oversized> {
-        self.sign_on(Conditions::NONE, nonce, expires, action)
+        self.sign_on(None, nonce, expires, action)
     }
 
     fn sign_on(
         &self,
-        conditions: Conditions,
+        basis: Option<Basis>,
         nonce: Nonce,
         expires: Option<Timestamp>,
         action: Action,
     ) -> Result<Transaction, Oversized> {
         let (chain, sender) = (self.chain, self.address());
         let key = self.account.map(|_| self.key.address());
+        let conditions = Conditions { basis, max_price: self.max_price.get().copied() };
         Body { chain, sender, nonce, expires, key, conditions, action }.sign(&self.key)
     }
 }
@@ -135,8 +153,7 @@ impl Client {
             }
             Err(error) => return Err(error),
         };
-        let conditions = Conditions { basis, ..Conditions::NONE };
-        Ok(signer.sign_on(conditions, signer.take_nonce(), expires, action)?)
+        Ok(signer.sign_on(basis, signer.take_nonce(), expires, action)?)
     }
 
     async fn unused_word(&self, sender: Address, mut draw: impl FnMut() -> Nonce) -> Nonce {

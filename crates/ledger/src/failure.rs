@@ -127,6 +127,11 @@ pub enum Cause {
          hour. Use the commands of this release, or sign the `basis` and `expires` that POST /v1/basis gives"
     )]
     NoBasis,
+    #[error(
+        "a unit now costs {unit_price} base units, and it was signed for at most {max_price}: look at the \
+         new fee, and send it again"
+    )]
+    OverMaxPrice { unit_price: Amount, max_price: Amount },
 }
 
 /// Why one contract's call of another fails the whole transaction.
@@ -359,6 +364,7 @@ impl Cause {
             Self::CannotCall(_) => "cannot_call",
             Self::Overtaken => "overtaken",
             Self::NoBasis => "no_basis",
+            Self::OverMaxPrice { .. } => "over_max_price",
             Self::OutOfStack { .. } => "out_of_stack",
         }
     }

@@ -498,6 +498,11 @@ impl Body {
         self.key.unwrap_or(self.sender)
     }
 
+    /// What it pays for a unit when the chain's price is `unit_price`. If that is less, it fails.
+    pub fn price_paid(&self, unit_price: Amount) -> Amount {
+        self.conditions.max_price.map_or(unit_price, |most| unit_price.min(Amount(most.into())))
+    }
+
     /// Signs the body. `key` must be the [signer](Self::signer)'s, or no node accepts the result.
     pub fn sign(self, key: &SecretKey) -> Result<Transaction, Oversized> {
         let mut transaction = Transaction::new(self, Signature::ZERO)?;

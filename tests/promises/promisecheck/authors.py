@@ -44,7 +44,14 @@ class Authors:
         old, new = (wide_code((self.version + n) % VERSIONS, is_callable) for n in range(2))
 
         def upgrade(failing: float) -> api.Upgrade:
-            terms = contract, "work", self.work(SHORT if is_callable else LONG, failing), "0", MAX_UNITS, str(self.tip)
+            terms = (
+                contract,
+                "work",
+                self.work(SHORT if is_callable else LONG, failing),
+                "0",
+                MAX_UNITS,
+                str(self.tip),
+            )
             return api.Upgrade(*terms, replaces=code_hash(old), code=new)
 
         while True:

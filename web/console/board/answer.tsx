@@ -8,6 +8,7 @@ import {
   type Board,
   highestUnitPrice,
   maxFee,
+  maxPrice,
   memberNumber,
   messageOf,
 } from "../../client/index.ts";
@@ -126,12 +127,13 @@ export function Answer({ board, proposal, officer, subject, effects, busy }: Pro
     [officer, proposal.approvers.join(), proposal.part === "accounts" ? proposal.obstacle : null],
     SLOW,
   );
+  const [limit, isMember] = [maxPrice(terms), memberNumber(officer) !== null];
   const send = async (action: Action, choice: number) => {
     setTrouble(null);
     setSigning(true);
     try {
       if (choice !== APPROVAL || (await effects.isAsShown()))
-        await signAndSend(officer, action, { subject, choice });
+        await signAndSend(officer, action, { subject, choice }, { maxPrice: limit });
     } catch (error) {
       setTrouble(messageOf(error));
     }
@@ -159,12 +161,12 @@ export function Answer({ board, proposal, officer, subject, effects, busy }: Pro
     // An order about members' accounts is no call, and pays only for its size.
     const fee =
       approval.type === "call"
-        ? `${BigInt(maxFee(approval, highestUnitPrice(terms))) + loading}`
+        ? `${BigInt(maxFee(approval, highestUnitPrice(terms), isMember, !!limit)) + loading}`
         : null;
     // A rise that has yet to come keeps nobody from approving.
     const due =
       approval.type === "call"
-        ? BigInt(maxFee(approval, terms.params.unit_price)) + loadingNow
+        ? BigInt(maxFee(approval, terms.params.unit_price, isMember, !!limit)) + loadingNow
         : 1n;
     const isAffordable = purses.some((it) => BigInt(it) >= due);
     return (

@@ -5,6 +5,7 @@ import { useEffect, useRef } from "preact/hooks";
 import {
   type Address,
   Board,
+  type Hex,
   messageOf,
   type RegisterSummary,
   type TransactionInfo,
@@ -22,7 +23,8 @@ import { useOfficer } from "./officer.ts";
 /** It outlasts the page that began it. */
 const work = new Watched<{ busy: boolean; trouble?: string }>({ busy: false });
 
-async function load({ treasury }: Board, officer: Address): Promise<void> {
+/** Loading that follows an `approval` keeps to its price, since the fee that was shown covers both. */
+async function load({ treasury }: Board, officer: Address, approval?: Hex): Promise<void> {
   if (work.value.busy) return;
   work.value = { busy: true };
   const open = async () => {
@@ -36,7 +38,9 @@ async function load({ treasury }: Board, officer: Address): Promise<void> {
     // A key file is looked up for each signature, so that forgetting it ends the work.
     const sign = async (message: Uint8Array) => (isFile ? await open() : key).sign(message);
     const signer = await sender.signer({ address: key.address, sign });
-    await new Board(sender, treasury).finishImport(signer.forAccount(officer));
+    const signed = approval ? await sender.signedTransaction(approval) : null;
+    signer.forAccount(officer).limitPrice(signed?.transaction.max_price);
+    await new Board(sender, treasury).finishImport(signer);
     work.value = { busy: false };
   } catch (error) {
     work.value = { busy: false, trouble: messageOf(error) };
@@ -58,7 +62,7 @@ export function RestOfImport({
   const begun = (approval?.result as { Done?: RegisterSummary } | undefined)?.Done?.import;
   const isDue = !!officer && !!unfinished && begun?.revision === unfinished.revision;
   useEffect(() => {
-    if (isDue && officer) load(board, officer);
+    if (isDue && officer) load(board, officer, approval?.id);
   }, [isDue]);
   const wasUnfinished = useRef(false);
   wasUnfinished.current ||= !!unfinished;

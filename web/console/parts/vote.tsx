@@ -11,6 +11,7 @@ import {
   MAX_REPLACED,
   type Marks,
   maxFee,
+  maxPrice,
   memberNumber,
   messageOf,
   type Standing,
@@ -154,9 +155,11 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
     [JSON.stringify(choice), ...signed],
     SLOW,
   );
-  const fee = quote.value && maxFee(quote.value.action, highestUnitPrice(terms), isMember);
+  const limit = maxPrice(terms);
+  const fee = quote.value && maxFee(quote.value.action, highestUnitPrice(terms), isMember, !!limit);
   // A rise that has yet to come must keep nobody from voting.
-  const due = quote.value && BigInt(maxFee(quote.value.action, terms.params.unit_price, isMember));
+  const due =
+    quote.value && BigInt(maxFee(quote.value.action, terms.params.unit_price, isMember, !!limit));
   const isSponsored = quote.value && fee && BigInt(quote.value.sponsorship) >= BigInt(fee);
   const affordable =
     quote.value &&
@@ -166,7 +169,7 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
     onTrouble(null);
     setSigning(true);
     try {
-      await signAndSend(voter, quote.value.action, { subject, choice });
+      await signAndSend(voter, quote.value.action, { subject, choice }, { maxPrice: limit });
       setChoice(null);
     } catch (error) {
       onTrouble(messageOf(error));

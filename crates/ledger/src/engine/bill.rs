@@ -4,7 +4,7 @@
 //! The payer of a member's transaction is their sponsor whenever that covers all the fees.
 
 use marrowgate_types::{
-    Action, Address, Amount, Genesis, KeyChange, Timestamp, Transaction, Units,
+    Action, Address, Amount, Body, Genesis, KeyChange, Timestamp, Transaction, Units,
 };
 
 use crate::world::World;
@@ -33,7 +33,7 @@ impl Bill {
         now: Timestamp,
     ) -> Result<Option<Self>> {
         let (body, charter) = (transaction.body(), &world.charter);
-        let unit_price = charter.params.unit_price;
+        let unit_price = body.price_paid(charter.params.unit_price);
         let mut units = match world.accounts.nonce(body.sender, body.nonce)? {
             NonceUse::Used => return Ok(None),
             NonceUse::Unused => transaction.size_units(),
@@ -119,6 +119,12 @@ impl Bill {
     pub(crate) fn sponsored(&self) -> Option<Amount> {
         self.debits?.payer.map(|(_, fees)| fees)
     }
+}
+
+/// Why a transaction fails, if the chain's price is above the greatest that it has signed.
+pub(crate) fn over_max_price(body: &Body, unit_price: Amount) -> Option<Cause> {
+    let max_price = body.price_paid(unit_price);
+    (max_price < unit_price).then_some(Cause::OverMaxPrice { unit_price, max_price })
 }
 
 /// What a transaction takes from each account. One that both sends and pays owes a single sum.

@@ -8,7 +8,7 @@
 use marrowgate_types::{Action, Address, Amount, Body, Call, Hash, Nonce, Transaction, Units};
 
 use crate::engine::authority::Verdict;
-use crate::engine::bill::Bill;
+use crate::engine::bill::{Bill, over_max_price};
 use crate::engine::block::Block;
 use crate::engine::procedures::Declared;
 use crate::engine::upgrades::Change;
@@ -199,7 +199,8 @@ impl Block {
     }
 
     fn fee_for_size(&self, transaction: &Transaction) -> Amount {
-        plain_fee(self.world.charter.params.unit_price, transaction.size_units())
+        let unit_price = transaction.body().price_paid(self.world.charter.params.unit_price);
+        plain_fee(unit_price, transaction.size_units())
     }
 
     /// Ends a transaction that has used no nonce, and has paid only for its size.
@@ -254,6 +255,9 @@ impl Block {
         let body = transaction.body();
         if let Some(at) = body.expires.filter(|&at| self.world.time > at) {
             return Ok(Some(Cause::Expired { at }));
+        }
+        if let Some(cause) = over_max_price(body, self.world.charter.params.unit_price) {
+            return Ok(Some(cause));
         }
         if let Some(cause) = (self.procedures.orders.judge)(self, body)? {
             return Ok(Some(cause));

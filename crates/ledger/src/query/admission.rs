@@ -7,7 +7,7 @@ use marrowgate_types::{
     Timestamp, Transaction, Units,
 };
 
-use crate::engine::bill::Bill;
+use crate::engine::bill::{Bill, over_max_price};
 use crate::rules::Rulebook;
 use crate::world::World;
 use crate::{BadModule, Cause, Denial, Obstacle, Result, State};
@@ -45,6 +45,8 @@ pub enum Refusal {
     NotInRules,
     #[error("{}", Cause::NoBasis)]
     NoBasis,
+    #[error("{0}")]
+    OverMaxPrice(Cause),
 }
 
 /// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
@@ -203,6 +205,9 @@ impl Admission {
         }
         if let Some(at) = body.expires.filter(|&at| now > at) {
             return Ok(Err(Refusal::Expired { at }));
+        }
+        if let Some(cause) = over_max_price(body, self.state.params().unit_price) {
+            return Ok(Err(Refusal::OverMaxPrice(cause)));
         }
         let has_basis = body.conditions.basis.and(body.expires).is_some();
         if rulebook.has_conditions && body.action.is_order() && !has_basis {

@@ -25,6 +25,7 @@ mod memory;
 mod namesakes;
 mod outlook;
 mod payments;
+mod prices;
 mod promises;
 mod puppet;
 mod scheduling;

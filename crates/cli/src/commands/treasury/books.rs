@@ -3,9 +3,7 @@
 use marrowgate_client::Client;
 use marrowgate_client::api::{Computation, Level};
 use marrowgate_treasury::{Reader, Treasury, without_basis};
-use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Conditions, Nonce, Params, Signature, Transaction, TxId,
-};
+use marrowgate_types::{Action, Address, Amount, Call, Params, TxId};
 
 use crate::Global;
 use crate::send::connect_to_show;
@@ -72,28 +70,6 @@ impl Books {
         let suffices = self.is_like(id, call).await?
             && (sender == officer || !self.reader.only_approves(id).await?);
         Ok(suffices.then_some(id))
-    }
-
-    /// A call's transaction without a signature, which has the id and the size of the signed one.
-    pub(super) async fn unsigned(
-        &self,
-        sender: Address,
-        nonce: Nonce,
-        call: Call,
-    ) -> anyhow::Result<Transaction> {
-        let (chain, action) = (self.client.genesis().await?.chain(), Action::Call(call));
-        Ok(Transaction::new(
-            Body {
-                chain,
-                sender,
-                nonce,
-                expires: None,
-                key: None,
-                conditions: Conditions::NONE,
-                action,
-            },
-            Signature::ZERO,
-        )?)
     }
 
     /// Whether the transaction `id` is known to make this very call, with whatever tip, units and basis.

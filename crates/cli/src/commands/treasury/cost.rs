@@ -2,7 +2,9 @@
 
 use anyhow::Context;
 use marrowgate_ledger::NONCE_WORD_UNITS;
-use marrowgate_types::{Address, Amount, Call, Nonce, Units};
+use marrowgate_types::{
+    Action, Address, Amount, Body, Call, Conditions, Nonce, Signature, Transaction, Units,
+};
 
 use super::books::Books;
 use super::notes::{Notes, is_verbose};
@@ -27,6 +29,8 @@ pub(super) struct Cost {
     units: Units,
     /// The highest that may hold when a block takes the call.
     unit_price: Amount,
+    /// The same, if the rules let a call be signed for no more.
+    pub(super) max_price: Option<u64>,
     pub(super) tip: Amount,
     cap: Amount,
     place: Place,
@@ -60,8 +64,9 @@ impl Cost {
             _ => Place::Below(queue.leading_tip),
         };
         let units = call.max_units;
-        let entry_units = entry_units(books, call.clone()).await?;
-        let unit_price = books.client.chain().await?.highest_unit_price();
+        let chain = books.client.chain().await?;
+        let (unit_price, max_price) = (chain.highest_unit_price(), chain.max_price());
+        let entry_units = entry_units(books, call.clone(), max_price).await?;
         let prepaid = unit_price.checked_add(tip).and_then(|it| it.checked_times(units));
         let fee = prepaid.and_then(|it| it.checked_add(unit_price.checked_times(entry_units)?));
         let blocks = if matches!(place, Place::Reserved | Place::Leading) {
@@ -71,7 +76,7 @@ impl Cost {
             units.0.div_ceil(params.step_units.0).saturating_mul(params.step_gap_blocks)
         };
         let fee = fee.context("the fee would overflow: lower --tip or --max-units")?;
-        Ok(Self { units, unit_price, tip, cap, place, fee, blocks })
+        Ok(Self { units, unit_price, max_price, tip, cap, place, fee, blocks })
     }
 
     /// Adds the most that these short calls can cost, which have no tip.
@@ -81,7 +86,7 @@ impl Cost {
         calls: impl IntoIterator<Item = Call>,
     ) -> anyhow::Result<Self> {
         for call in calls {
-            let units = call.max_units + entry_units(books, call).await?;
+            let units = call.max_units + entry_units(books, call, self.max_price).await?;
             let fee = self.unit_price.checked_times(units);
             self.fee =
                 fee.and_then(|it| it.checked_add(self.fee)).context("the fee would overflow")?;
@@ -144,6 +149,11 @@ impl Cost {
 }
 
 /// What a call's size and a new word of nonces take.
-async fn entry_units(books: &Books, call: Call) -> anyhow::Result<Units> {
-    Ok(books.unsigned(call.contract, Nonce::ZERO, call).await?.size_units() + NONCE_WORD_UNITS)
+async fn entry_units(books: &Books, call: Call, max_price: Option<u64>) -> anyhow::Result<Units> {
+    let (chain, sender, action) =
+        (books.client.genesis().await?.chain(), call.contract, Action::Call(call));
+    let conditions = Conditions { max_price, ..Conditions::NONE };
+    let body =
+        Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, conditions, action };
+    Ok(Transaction::new(body, Signature::ZERO)?.size_units() + NONCE_WORD_UNITS)
 }

@@ -342,6 +342,7 @@ impl Desk<'_> {
         // A short call offers no tip of its own accord.
         let cost =
             Cost::now(&self.books, &call, if is_long { tip } else { Some(call.tip) }).await?;
+        cost.max_price.into_iter().for_each(|it| self.session.signer.limit_price(it));
         let (sender, has_first) = (self.session.signer.address(), first.is_some());
         let cost = cost.after(&self.books, first).await?;
         // A sponsor may pay a member's fees.
