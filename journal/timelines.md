@@ -49,6 +49,11 @@ Going back is one ceremony, which gives the new history a random id. [The manual
 - **"A joined producer is ready when its peers answer."** The simulator found one that was ready a block short of the base, in 6 of 1,000 seeds. The base may have no certificate, so nothing had told it to wait.
 - **"Any stalled producer may keep its followers' links."** Twenty followers then sent 222 requests in 10 s of a halt, where a test allows 200. Only a follower that is ahead keeps its link.
 
+## Retired keys
+
+A new node cannot tell the true chain from one that retired keys have signed, so it takes the hash of a recent committee, as proofs and audits do. The hash is a setting, and so outlasts the disk.
+It is not demanded. The false chain can show no change at all, and then looks like one that needs no hash. A node that sees producers leave, and has no hash, warns.
+
 ## What it costs
 
 Every follower and every verifying client needs a hash after each restart, also after a lone producer's `--trust-disk`. Containers that keep no marks wait for a restart after all have stopped, unless they have

@@ -7,7 +7,7 @@ use marrowgate_consensus::Signer;
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
-use marrowgate_types::{BlockRef, Committees, Genesis, Lineage, Rules, SecretKey, Timestamp};
+use marrowgate_types::{BlockRef, Committees, Genesis, Hash, Lineage, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Restarts;
@@ -187,6 +187,9 @@ pub struct Settings {
     /// Whether a producer takes a vote record in a new file for a copy. Only a volume that gives
     /// its files new inodes or birth times at every mount needs this off.
     pub recognise_copies: bool,
+    /// The hash of a committee that the chain has had, from a trusted source. A node whose disk is empty or a
+    /// copy becomes ready only on such a chain, so keys that had retired by then cannot mislead it.
+    pub committee: Option<Hash>,
 }
 
 impl Default for Settings {
@@ -202,6 +205,7 @@ impl Default for Settings {
             max_followers: 3,
             sync_gap_blocks: 1_000,
             recognise_copies: true,
+            committee: None,
         }
     }
 }

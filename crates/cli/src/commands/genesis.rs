@@ -72,6 +72,10 @@ struct Join {
     /// The hash that the operators have agreed on
     #[arg(long)]
     hash: BlockHash,
+    /// The `committee` that `chain show` prints at a node which you trust. Give it if any producer has
+    /// left, or retired keys could show this node a false chain
+    #[arg(long, value_name = "HASH")]
+    committee: Option<marrowgate_types::Hash>,
     /// The nodes to dial first, separated by commas
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Vec<Endpoint>,
@@ -165,7 +169,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
     let home = Home::new(args.home);
     let producer = Epochs::new(&genesis).committee().id_of(home.key()?.address());
     let mut settings = Settings::default();
-    settings.peers.seeds = args.seeds;
+    (settings.peers.seeds, settings.chain.committee) = (args.seeds, args.committee);
     let card = Card::file_in(&home);
     if exists(&card)? {
         settings.peers.advertise = Card::read(&card)?.endpoint;

@@ -13,7 +13,7 @@
 
 use marrowgate_disk::Disk;
 use marrowgate_store::trust::{Trust, judge_follower};
-use marrowgate_types::{BlockRef, Height, Params, Timestamp};
+use marrowgate_types::{BlockRef, Hash, Height, Params, Timestamp};
 
 use super::Pulses;
 use crate::chain::Chain;
@@ -61,6 +61,12 @@ pub(crate) struct Readiness {
     may_be_rolled_back: bool,
     /// Whether its operator has said to show what the disk has, whatever its past.
     serves_stale: bool,
+    /// A trusted committee that the chain must have had, until it is found. A sound disk needs none.
+    pin: Option<Hash>,
+    /// How many epochs have been searched for it.
+    searched: usize,
+    /// Whether it has said that the chain lacks that committee.
+    has_missed_pin: bool,
 }
 
 impl Readiness {
@@ -68,6 +74,7 @@ impl Readiness {
         disk: &dyn Disk,
         config: &Config,
         me: Peer,
+        has_old_disk: bool,
         now: Timestamp,
     ) -> Result<Self, Halt> {
         let is_doubted = me.producer().is_none();
@@ -75,7 +82,16 @@ impl Readiness {
             is_doubted && judge_follower(disk, &config.start(now))? != Trust::Sound;
         let serves_stale = config.serves_stale;
         let may_be_rolled_back = is_doubted && !serves_stale;
-        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back, serves_stale })
+        Ok(Self {
+            ready: false,
+            goal: None,
+            never_caught_up,
+            may_be_rolled_back,
+            serves_stale,
+            pin: config.settings.committee.filter(|_| never_caught_up || has_old_disk),
+            searched: 0,
+            has_missed_pin: false,
+        })
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -89,7 +105,8 @@ impl Readiness {
 
     /// Judges the node afresh. It `is_informed` once it has been told how far the chain has come.
     pub(crate) fn judge(&mut self, around: &Around<'_>, is_informed: bool) -> Change {
-        let ready = self.has_caught_up(around, is_informed);
+        let has_caught_up = self.has_caught_up(around, is_informed);
+        let ready = self.has_met_pin(around, has_caught_up) && has_caught_up;
         let is_level = self.may_be_rolled_back && (ready || around.is_level());
         self.may_be_rolled_back &= !is_level;
         if ready == self.ready {
@@ -101,6 +118,22 @@ impl Readiness {
             true => Change::Ready { is_first: std::mem::take(&mut self.never_caught_up) },
             false => Change::NotReady,
         }
+    }
+
+    /// Whether the chain has had the trusted committee. If not, it says so once the node `has_caught_up`.
+    fn has_met_pin(&mut self, around: &Around<'_>, has_caught_up: bool) -> bool {
+        let epochs = around.chain.epochs().all();
+        let unseen = epochs.get(std::mem::replace(&mut self.searched, epochs.len())..);
+        self.pin.take_if(|pin| unseen.into_iter().flatten().any(|it| it.committee.hash() == *pin));
+        let Some(pin) = self.pin else { return true };
+        if has_caught_up && !std::mem::replace(&mut self.has_missed_pin, true) {
+            tracing::error!(
+                "the chain that this node's peers show has never had committee {pin}, so it serves nothing. \
+                 Check `chain.committee` in the settings. If that is right, the peers are behind or show a \
+                 false chain: list others in `peers.seeds`, and move the data folder aside"
+            );
+        }
+        false
     }
 
     fn has_caught_up(&mut self, around: &Around<'_>, is_informed: bool) -> bool {
@@ -144,7 +177,7 @@ impl Readiness {
         let is_old = around.peers.links.values().any(|link| link.status.confirmed.0 > far);
         let is_copy = self.never_caught_up && !self.serves_stale;
         let is_restored = around.has_old_disk || is_copy || self.may_be_rolled_back;
-        !is_restored && (self.ready || height > Height::ZERO && !is_old)
+        !is_restored && self.pin.is_none() && (self.ready || height > Height::ZERO && !is_old)
     }
 
     /// What a node that is fetching no state tells its clients.

@@ -91,6 +91,16 @@ impl Replica {
             }
             self.with_mempool(Mempool::sift_outbox);
             if is_first {
+                let committee = self.chain.epochs().committee();
+                if self.config.settings.committee.is_none()
+                    && committee.size() < committee.roster().len()
+                {
+                    tracing::warn!(
+                        "producers have left this chain, and their keys could show a new node a false one. Compare \
+                         committee {} with an operator whom you trust, and set it as `chain.committee`",
+                        committee.hash()
+                    );
+                }
                 let disk = self.disk.clone();
                 self.port.io().run_detached(JobKind::Prune, move || Ok(note_caught_up(&*disk)?));
             }

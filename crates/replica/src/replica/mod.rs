@@ -115,6 +115,7 @@ impl Replica {
         });
         reads.check()?;
         let producer = producer.transpose()?;
+        let has_old_disk = producer.as_ref().is_some_and(Producer::has_old_disk);
         let height = tree.trunk.confirmed().block.height;
         let mempool = Mempool::open(&config, &epoch, me, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
@@ -127,7 +128,7 @@ impl Replica {
                 Some(producer) => Role::Producer(Box::new(producer)),
                 None => Role::Follower(Box::default()),
             },
-            readiness: Readiness::open(&*disk, &config, me, now)?,
+            readiness: Readiness::open(&*disk, &config, me, has_old_disk, now)?,
             succession,
             past,
             uses_followers: false,

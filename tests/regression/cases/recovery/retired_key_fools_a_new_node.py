@@ -1,12 +1,13 @@
 """A new node follows a chain that only a retired key has signed, and calls its payments final.
 
 The founder hands the chain to another producer, and leaves. Its whole machine is then rolled back,
-and goes on alone. A new node has the true genesis, and the founder as its seed. It cannot be given a recent
-committee to start from. With --control its seed is the present producer.
+and goes on alone. A new node has the true genesis, and the founder as its seed. With --pinned it is given a
+recent committee to start from. With --control its seed is the present producer.
 """
 
 import os
 import shutil
+import sys
 from pathlib import Path
 
 from harness.case import CONTROL, WORK, say, until, verdict
@@ -25,6 +26,7 @@ net.start(founder)
 assert net.whole(founder)
 seat(net, [founder], successor)
 assert net.change("--remove", "node0", via=successor)
+committee = net.get("/v1/chain", successor)["committee"]
 net.kill(founder)
 net.stop(successor)
 roll_back(net, founder, files)
@@ -33,12 +35,14 @@ shutil.copytree(WORK / "marks-then", marks, dirs_exist_ok=True)
 net.start(founder)
 assert net.ready(founder) == "ready", net.log(founder)
 net.json("transfer", shop, 5, "--id", "never-made")
-new = net.join(net.port + 2 * (successor if CONTROL else founder) + 1)
+pin = [f'chain.committee="{committee}"'] * ("--pinned" in sys.argv)
+new = net.join(net.port + 2 * (successor if CONTROL else founder) + 1, *pin)
 if CONTROL:
     net.stop(founder)
     net.start(successor)
 say("the new node is", state := net.ready(new), net.log(new))
 assert state == "ready" or not CONTROL
+assert state == "ready" or "has never had committee" in net.whole_log(new)
 verdict(
     until(lambda: net.get(f"/v1/accounts/{shop}", new).get("balance") == "5000001", 5),
     "a new node shows a payment that only a retired key made final",
