@@ -11,6 +11,6 @@ returns, and Bob's approval pays Ben. With --control Ann proposes it again under
 
 **Cause.** contracts/fund/src/lib.rs assign_cash_out only removes the recorded proposal (drop_futile). The order, the proposal's id and the Basis do not depend on the assignment, so once the assigning officer proposes it again, an approval that was signed for the old assignee (or an id that was read before) counts. One officer thus redirects a return. Nothing records, as REVOKED does, that earlier approvals are void.
 
-**Fix.** None has been tried yet.
+**Fix.** The mechanism is gone: [changes of identity are stated](../stated-identity.md).
 
-**Test.** [`treasury/late_approval_pays_another_assignee`](../../tests/regression/cases/treasury/late_approval_pays_another_assignee.py), which is expected to fail.
+**Test.** [`treasury/late_approval_pays_another_assignee`](../../tests/regression/cases/treasury/late_approval_pays_another_assignee.py).

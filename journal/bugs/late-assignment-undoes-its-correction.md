@@ -11,6 +11,6 @@ correction.
 
 **Cause.** contracts/fund/src/cash_outs.rs assign takes no basis or count of earlier assignments (as Appoint and OfferCashOuts have `after`), so a late copy overwrites a later one. A cancel then pays with no further look.
 
-**Fix.** None has been tried yet.
+**Fix.** The mechanism is gone: [changes of identity are stated](../stated-identity.md).
 
-**Test.** [`treasury/late_assignment_undoes_its_correction`](../../tests/regression/cases/treasury/late_assignment_undoes_its_correction.py), which is expected to fail.
+**Test.** [`treasury/late_assignment_undoes_its_correction`](../../tests/regression/cases/treasury/late_assignment_undoes_its_correction.py).

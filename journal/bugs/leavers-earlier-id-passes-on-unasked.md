@@ -10,6 +10,6 @@ such an id is refused. With --control Ada's id is never corrected.
 
 **Cause.** crates/treasury/src/pending.rs, passing_ids: it keeps only ids that `former()` names, which has just the last id of each address, while `payees` also pays a leaver by an earlier id. It is a gap in the fix of list_pays_the_leaver_while_her_id_passes_on.
 
-**Fix.** None has been tried yet.
+**Fix.** A list now refuses any id that a pending proposal gives to someone else, whoever it means today.
 
-**Test.** [`treasury/leavers_earlier_id_passes_on_unasked`](../../tests/regression/cases/treasury/leavers_earlier_id_passes_on_unasked.py), which is expected to fail.
+**Test.** [`treasury/leavers_earlier_id_passes_on_unasked`](../../tests/regression/cases/treasury/leavers_earlier_id_passes_on_unasked.py).

@@ -9,6 +9,6 @@ has 5,000, so it passes. Here a clerk has proposed 260 small payments. With --co
 
 **Cause.** contracts/fund/src/lib.rs assign_cash_out reads every proposal of the term (about 9 units each; by reading, lapsed ones too), also for a request that is in no run. The command prepays units::PROPOSAL (2,000), and its trial has 5,000. A clerk can make the proposals.
 
-**Fix.** None has been tried yet.
+**Fix.** The mechanism is gone: [changes of identity are stated](../stated-identity.md).
 
-**Test.** [`treasury/many_proposals_block_an_assignment`](../../tests/regression/cases/treasury/many_proposals_block_an_assignment.py), which is expected to fail.
+**Test.** [`treasury/many_proposals_block_an_assignment`](../../tests/regression/cases/treasury/many_proposals_block_an_assignment.py).

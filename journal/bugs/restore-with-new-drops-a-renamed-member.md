@@ -10,6 +10,6 @@ account under 1030. The treasurer imports the right sheet with --restore. Ada is
 
 **Cause.** crates/treasury/src/import/leavers.rs, Leavers::of: a `new` row is doubted only if nobody holds the former account, so not if the mistake changed the member's id; People::who takes it for a joiner. The review does show "a NEW member" and the removal. It is a gap in the fix of restore_gives_a_new_row_another_account.
 
-**Fix.** None has been tried yet.
+**Fix.** The mechanism is gone: [changes of identity are stated](../stated-identity.md).
 
-**Test.** [`treasury/restore_with_new_drops_a_renamed_member`](../../tests/regression/cases/treasury/restore_with_new_drops_a_renamed_member.py), which is expected to fail.
+**Test.** [`treasury/restore_with_new_drops_a_renamed_member`](../../tests/regression/cases/treasury/restore_with_new_drops_a_renamed_member.py).

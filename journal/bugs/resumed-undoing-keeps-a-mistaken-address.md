@@ -12,6 +12,6 @@ dividend goes to the stranger. With --control she first finishes the faulty impo
 
 **Cause.** crates/treasury/src/import.rs plan_import runs moved::check only if !plan.is_resumed(). A sheet without addresses "resumes" the faulty import whenever the mistaken addresses are loaded and the rest is the same (joiners, or only the Retire chunks: then it even retires the right addresses, seen 3 times with 600 members).
 
-**Fix.** None has been tried yet.
+**Fix.** The mechanism is gone: [changes of identity are stated](../stated-identity.md).
 
-**Test.** [`treasury/resumed_undoing_keeps_a_mistaken_address`](../../tests/regression/cases/treasury/resumed_undoing_keeps_a_mistaken_address.py), which is expected to fail.
+**Test.** [`treasury/resumed_undoing_keeps_a_mistaken_address`](../../tests/regression/cases/treasury/resumed_undoing_keeps_a_mistaken_address.py).

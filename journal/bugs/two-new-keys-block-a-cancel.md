@@ -10,6 +10,6 @@ With --control she is moved once.
 
 **Cause.** contracts/fund/src/cash_outs.rs has_moved_on puts any request in doubt after two moves to fresh keys, with no slip. It also makes `bank export` refuse the whole run, and a return fail, and reaches requests and moves of 0.4.0. Going back to an earlier address is what marks an undoing; two fresh ones do not.
 
-**Fix.** None has been tried yet.
+**Fix.** The mechanism is gone: [changes of identity are stated](../stated-identity.md).
 
-**Test.** [`treasury/two_new_keys_block_a_cancel`](../../tests/regression/cases/treasury/two_new_keys_block_a_cancel.py), which is expected to fail.
+**Test.** [`treasury/two_new_keys_block_a_cancel`](../../tests/regression/cases/treasury/two_new_keys_block_a_cancel.py).

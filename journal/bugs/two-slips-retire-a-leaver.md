@@ -6,6 +6,6 @@
 
 **Cause.** `give_back` looks only at the last other holder.
 
-**Fix.** None yet. Skipping every holder who is no leaver would also bring back a key that its owner has since lost, so the register would have to check that each went back.
+**Fix.** The mechanism is gone: [changes of identity are stated](../stated-identity.md).
 
 **Test.** [`treasury/two_slips_retire_a_leaver`](../../tests/regression/cases/treasury/two_slips_retire_a_leaver.py).

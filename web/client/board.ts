@@ -37,7 +37,11 @@ export type Change =
   | { MoveBack: { id: string; from: Address; address: Address } }
   | { Retire: { address: Address } }
   | { Restore: { address: Address } }
-  | { Link: { id: string | null; old_id: string; old_address: Address } };
+  | { Link: { id: string | null; old_id: string; old_address: Address } }
+  | { Rename: { id: string; new_id: string } }
+  | { Correct: { id: string; address: Address } }
+  | { Lose: { id: string; address: Address } }
+  | { Readmit: { number: string; member: Member } };
 
 export interface Batch {
   first: Hex;
@@ -573,6 +577,7 @@ function rowsOf(changes: Change[], { members }: Excerpt): RowChange[] {
     const [id, fields] = [memberOf(change), Object.values(change)[0]];
     if (id === null) continue;
     if ("Remove" in change || "Leave" in change) after.delete(id);
+    else if ("Readmit" in change) after.set(id, change.Readmit.member);
     else after.set(id, { ...after.get(id), ...fields });
   }
   const row = (id: string) => ({
@@ -583,8 +588,10 @@ function rowsOf(changes: Change[], { members }: Excerpt): RowChange[] {
   return idsOf(changes).map(row);
 }
 
-/** The id of the member whose row a change writes, unless it concerns only an address or the past. */
+/** The id of the member whose row a change writes, unless it concerns only an id, an address or the past. */
 export function memberOf(change: Change): string | null {
   if ("Retire" in change || "Restore" in change || "Link" in change) return null;
+  if ("Rename" in change || "Lose" in change) return null;
+  if ("Readmit" in change) return change.Readmit.member.id;
   return Object.values(change)[0]?.id ?? null;
 }

@@ -24,7 +24,7 @@ export interface ImportTerms {
 /** What the register holds on some ids and addresses. */
 export interface Excerpt {
   members: Member[];
-  former: { address: string; cause: "Removed" | "Replaced" | "Moved" | "Left" }[];
+  former: { address: string; id: string; cause: "Removed" | "Replaced" | "Moved" | "Left" }[];
 }
 
 // What the calls prepay. These are no less than the commands' figures for the longest ids.
@@ -152,6 +152,14 @@ export function misfit(chunks: Change[][], { members, former }: Excerpt): string
   const uses = new Map<string, Use>(former.map(({ address, cause }) => [address, cause]));
   for (const { address } of members) uses.set(address, "Held");
   const [changes, written] = [chunks.flat(), new Set<string>()];
+  const added = changes.flatMap((it) => ("Add" in it ? [it.Add] : []));
+  const holders = new Map(
+    [...former.filter((it) => it.cause === "Left"), ...members].map((it) => [it.address, it.id]),
+  );
+  const restated = added.find(
+    ({ id, address }) =>
+      (present.get(id) ?? address) !== address || (holders.get(address) ?? id) !== id,
+  );
   const firstOther = changes.findIndex((it) => !freesSomething(it));
   if (firstOther >= 0 && firstOther < changes.findLastIndex(freesSomething))
     return "its removals come late";
@@ -181,6 +189,8 @@ export function misfit(chunks: Change[][], { members, former }: Excerpt): string
     if (!isFree) return `${address} is not free to be given or retired`;
     uses.set(address, "Held");
   }
+  if (restated)
+    return `it changes the id or the address of member ${restated.id}, which no sheet may`;
   return null;
 }
 

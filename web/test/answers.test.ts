@@ -22,6 +22,7 @@ test("an id is looked up as it was in the dividend, though it has changed hands"
   ]);
   await net.run("treasury", "dividend", fund, "10", "--id", "q1");
   const [sheet, shifted] = [join(net.dir, "later.csv"), `2,${a},1\n3,${b},2\n`];
+  await net.run("treasury", "rename", fund, a, "2", b, "3");
   for (const rows of [shifted, `${shifted}x,${someone()},9\n`]) {
     await writeFile(sheet, `member,address,shares\n${rows}`);
     await net.run("treasury", "import", fund, sheet, "--yes");
@@ -44,10 +45,9 @@ test("an address is looked up as it was in the dividend, though it has changed h
   ]);
   await net.run("treasury", "dividend", fund, "10", "--id", "q1");
   const sheet = join(net.dir, "later.csv");
-  for (const address of [b, a]) {
-    await writeFile(sheet, `member,address,shares\nbob,${address},9\n`);
-    await net.run("treasury", "import", fund, sheet, "--yes", "--same-people");
-  }
+  await writeFile(sheet, `member,address,shares\nbob,${b},9\n`);
+  await net.run("treasury", "import", fund, sheet, "--yes");
+  await net.run("treasury", "correct", fund, "bob", a);
   const { page, open, press } = await visit(t, browser, net.api);
   await open("dividend", fund, "q1");
   const part = page.getByRole("region", { name: "A member's part" });

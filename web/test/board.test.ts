@@ -116,13 +116,23 @@ test("an officer revokes an approval of a dividend, and rejects what nobody appr
   assert.deepEqual((await as(ann, "treasury", "proposals", fund)).proposals, []);
 });
 
-test("the board approves a whole sheet, whose new addresses come first", async (t) => {
+test("the board approves a new key, and then a whole sheet", async (t) => {
+  const rekey = await propose("rekey", "m0", clerk.address);
+  const first = await open(t, ann, rekey);
+  await first.see("as the same person with a new key");
+  await approve(first);
+  await approve(await open(t, bob, rekey));
+  const undoing = await open(t, ann, await propose("correct", "m0", String(members[0]?.[1])));
+  await undoing.see("It brings BACK");
+  await undoing.press("Sign and reject");
+  await undoing.see("Your rejection is final");
+
   const sheet = [["m0", clerk.address, 1], ...members.slice(2), ["new", ann.address, 50]];
   const path = await file("sheet.csv", ["member,address,shares", ...sheet].join("\n"));
-  const proposal = await propose("import", path, "--same-people");
+  const proposal = await propose("import", path);
   const tab = await open(t, ann, proposal);
-  await tab.see("Joining: 1. Leaving: 1. New addresses: 1.");
-  assert.match((await tab.page.locator("tbody tr").first().textContent()) ?? "", /^m0new address/);
+  await tab.see("Joining: 1. Leaving: 1. New addresses: 0.");
+  assert.match((await tab.page.locator("tbody tr").first().textContent()) ?? "", /^new/);
   await tab.shoot("proposal-import");
   await approve(tab);
   await approve(await open(t, bob, proposal));

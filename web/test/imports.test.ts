@@ -29,16 +29,15 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
   const clerk = await net.clerkOf(fund);
   for (const officer of [ann, bob]) await as(officer, "transfer", net.signer.address, "0");
   await net.run("treasury", "officers", fund, ann.address, bob.address, "--threshold", "2");
-  // One moves, one gets other shares, one's id is corrected, one leaves, and the rest join.
+  // One gets other shares, one leaves, and the rest join.
   const edits = [
-    ["m0", ann.address, 1],
+    ["m0", all[0]?.[1], 1],
     ["m1", all[1]?.[1], 500],
-    ["Zoë", all[2]?.[1], 3],
+    ["m2", all[2]?.[1], 3],
   ];
   const [sheet, path] = [[...edits, ...all.slice(4)].map(String), join(net.dir, "sheet.csv")];
   await writeFile(path, ["member,address,shares", ...sheet].join("\n"));
-  const propose = () =>
-    net.run("treasury", "import", fund, path, "--yes", "--same-people", "--key", clerk);
+  const propose = () => net.run("treasury", "import", fund, path, "--yes", "--key", clerk);
   const { proposal = "" } = await propose();
 
   // An officer then shows 2 shares where the import gives 500.
@@ -65,7 +64,7 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
   assert.ok(await first.page.getByRole("button", { name: "Sign and approve" }).isDisabled());
 
   await propose();
-  await first.see("Joining: 10,100. Leaving: 1. New addresses: 1. New ids: 1.");
+  await first.see("Joining: 10,100. Leaving: 1. New addresses: 0. New ids: 0.");
   await first.see("2 → 500");
   await first.press("Only “leaves”");
   await first.miss("2 → 500");
@@ -126,14 +125,16 @@ test("chunks are refused if their rows could mislead, or would stop the loading"
   const [held, retired, free] = [address(1), address(2), address(3)];
   const excerpt: Excerpt = {
     members: [{ id: "a", address: held, shares: "1" }],
-    former: [{ address: retired, cause: "Replaced" }],
+    former: [{ address: retired, id: "a", cause: "Replaced" }],
   };
   const add = (id: string, address: string): Change => ({ Add: { id, address, shares: "1" } });
   const set = (id: string, shares: string): Change => ({ SetShares: { id, shares } });
   const [remove, retire] = [{ Remove: { id: "a" } }, { Retire: { address: held } }];
   const undoing = [[remove, { Restore: { address: retired } }], [add("a", retired)], [retire]];
-  assert.equal(misfit(undoing, excerpt), null);
+  assert.equal(misfit([[remove], [add("b", free)]], excerpt), null);
   const refused: [Change[][], RegExp][] = [
+    [undoing, /no sheet may/],
+    [[[remove], [add("b", held)]], /no sheet may/],
     [[[set("a", "900")], [set("a", "2")]], /twice/],
     [[[remove, add("a", free)]], /mixes/],
     ...["", " b", "b\u200b", "b\nc", "é".repeat(33)].map((id): [Change[][], RegExp] => [

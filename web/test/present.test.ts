@@ -43,9 +43,9 @@ test("a past dividend shows both members who have had an id, and its record date
   const coop = new SmallCoop(net, fund);
   await coop.run("dividend", "600", "--id", "spring");
   const sheet = (...rows: string[]) => file(net, ["member,address,shares", ...rows]);
-  const totals = ["--members", "2", "--total-shares", "30", "--yes"];
+  const totals = ["--members", "2", "--total-shares", "30", "--leaving", "1", "--yes"];
   await coop.run("import", await sheet(`1001,${ada},10`, `1002,${ben},20`), ...totals);
-  await coop.run("import", await sheet(`1001,${ada},10`, `1003,${ben},20`), ...totals);
+  await coop.run("rename", "1002", "1003");
   const tab = await visit(t, browser, net.api);
   await tab.open("dividend", fund, "spring");
   await says(tab, /when it was proposed, on /);

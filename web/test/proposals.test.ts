@@ -120,10 +120,10 @@ test("members whose ids change are not shown as leaving", async (t) => {
   const from = (first: number) =>
     addresses.map((it, index): [string, string, number] => [`${first + index}`, it, 1 + index]);
   const own = await annsOwn(from(1001));
-  const sheet = await sheetOf(from(1002));
-  const tab = await asAnn(t, await propose(own, "import", sheet, "--yes"));
+  const rows = from(1002).flatMap(([id, address]) => [address, id]);
+  const tab = await asAnn(t, await propose(own, "rename", ...rows));
   await tab.see("1004");
-  await tab.see("New ids: 3");
+  assert.equal((await tab.page.locator("main").innerText()).match(/Rename member/g)?.length, 3);
   await tab.see("has 3 members with 6 shares");
   await omits(tab, /(Joining|Leaving|New addresses): [1-9]/);
 });

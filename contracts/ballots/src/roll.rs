@@ -115,11 +115,7 @@ fn waited_without_handovers(held_ms: Option<u64>) -> bool {
 }
 
 fn has_no_other_key(last: &Departure) -> bool {
-    match last.cause {
-        Cause::Left => true,
-        Cause::Removed => last.detail.0.is_some_and(|detail| detail.awaited_in.is_some()),
-        Cause::Replaced | Cause::Moved => false,
-    }
+    last.cause() == Cause::Left
 }
 
 fn may_have_left(last: &Departure) -> bool {

@@ -6,16 +6,16 @@
 //! The fund holds a cash-out's coins until its run is *settled*, so neither a cancel nor a return lacks them.
 //! The runs that release 0.4.0 closed count as settled.
 //!
-//! The coins are those of whoever had the key that asked. The register shows only whom its sheets gave that
-//! key, and a mistake looks just like its correction. So where two could be meant, an officer names an address.
+//! A cash-out belongs to the address that paid it, and follows that address's
+//! [successors](treasury_core::successors). If those lead to no row, it waits.
 
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BankRun, CashOut, CashOutStage, Cause, Digest, MAX_RETURNS, Payee, Stamp,
+    BankRun, CashOut, CashOutStage, Digest, HAS_NO_OWNER, Identity, MAX_RETURNS, Member, Payee,
+    Stamp,
 };
 use treasury_core::Added;
-use treasury_core::layout::{Departure, HANDOVERS, HOLDINGS, LATEST, MOVED_FROM, MOVES};
 
 use crate::REGISTER;
 
@@ -26,17 +26,14 @@ const SET_ASIDE: Value<Amount> = Value::new(b'O');
 /// is out of date for a group that the runs cover whole.
 #[collection]
 const GROUP_SUMS: Map<u64, Amount> = Map::new(b'W');
-/// Each with its member's number. One that is in a run is still stored as asked.
+/// Each with the number of the row that had its address. One that is in a run is still stored as asked.
 #[collection]
 const CASH_OUTS: Map<u64, (CashOut, u64, Added<Stamp>)> = Map::new(b'C');
 #[collection]
 const LAST_NUMBER: Value<u64> = Value::new(b'N');
-/// By a member's number and a cash-out's.
+/// By that number and a cash-out's. The prefix `A` held the assignments of release 0.5.0.
 #[collection]
 const BY_MEMBER: Map<(u64, u64), ()> = Map::new(b'B');
-/// The address that an officer has assigned a cash-out to, and when anyone had last given that up.
-#[collection]
-const ASSIGNED: Map<u64, (Address, Option<u64>)> = Map::new(b'A');
 /// By their last number.
 #[collection]
 const RUNS: Map<u64, BankRun> = Map::new(b'R');
@@ -110,47 +107,21 @@ impl Found {
         found
     }
 
-    /// The present address of the member whom the register named when it was asked for.
-    fn members_address(&self) -> Address {
-        moved_to(self.1).unwrap_or(self.0.address)
+    /// The number and the row of whoever gets its coins back, unless it waits.
+    fn heir(&self) -> Option<(u64, Member)> {
+        REGISTER.heir_of(self.0.address, self.1)
     }
 
-    /// Whether anyone but that member may have asked. While they have the key, it is so if another has had it
-    /// since. After that it is, if another has ever had it, or if anyone has ever been moved away from their
-    /// next address, as when a mistake is undone. No later move ends that.
-    fn is_in_doubt(&self, members_address: &Address) -> bool {
-        let &Self(CashOut { ref address, time_ms, .. }, member, _) = self;
-        // A return prepays few units, so this reads each record once.
-        let holder = HOLDINGS.at(REGISTER.0).get(address).map(|it| it.number());
-        let Some(last) = REGISTER.departure(address) else { return holder != Some(member) };
-        let has_it = holder.is_some() || REGISTER.cause(&last) == Cause::Left;
-        let since = has_it.then_some(time_ms);
-        holder.unwrap_or_else(|| last.number()) != member
-            || earlier_holders(address)
-                .chain([last])
-                .any(|it| it.number() != member && it.time_ms() >= since)
-            || !has_it
-                && (MOVED_FROM.at(REGISTER.0).contains(members_address)
-                    || has_moved_on(member, address))
-    }
-
-    /// Where its coins go back to, unless that is in doubt. An assignment lapses if its address is given up.
-    fn owner(&self) -> Option<Address> {
-        match ASSIGNED.get(&self.0.number) {
-            Some((to, then)) => (given_up_ms(&to) == then).then_some(to),
-            None => Some(self.members_address()).filter(|it| !self.is_in_doubt(it)),
-        }
-    }
-
-    fn certain_owner(&self) -> Address {
+    fn refund_address(&self) -> Address {
         let number = self.0.number;
-        self.owner().unwrap_or_else(|| {
-            fail!(
-                "it is in doubt whose cash-out {number} is, since the register may have had its address \
-                 in the wrong row. An officer must first say whose key that was, with \
-                 `treasury bank assign`"
-            )
-        })
+        self.heir().unwrap_or_else(|| fail!("cash-out {number} {HAS_NO_OWNER}")).1.address
+    }
+
+    /// The number of the member in whose statement it is, even while it waits.
+    fn shown_to(&self) -> Option<u64> {
+        let address = &self.0.address;
+        let owner = self.heir().or_else(|| REGISTER.owner_of(address));
+        owner.map(|it| it.0).or_else(|| REGISTER.loser_of(address))
     }
 
     fn credit(self, to: &Address, stage: CashOutStage) {
@@ -158,32 +129,6 @@ impl Found {
         transfer(to, cash_out.amount);
         CASH_OUTS.insert(&{ cash_out.number }, &(CashOut { stage, ..cash_out }, member, stamp));
     }
-}
-
-/// The present address of a member who has had another since rules 4.
-fn moved_to(member: u64) -> Option<Address> {
-    MOVES.at(REGISTER.0).get(&(member, LATEST))
-}
-
-/// Whether a member has been moved again since the last move from `address`.
-fn has_moved_on(member: u64, address: &Address) -> bool {
-    let Some(revision) = MOVED_FROM.at(REGISTER.0).get(address) else { return false };
-    let next = MOVES.at(REGISTER.0).iter_from(&(member, revision + 1)).next();
-    next.is_some_and(|it| it.0 != (member, LATEST))
-}
-
-/// Those who had an address before the last to give it up.
-fn earlier_holders(address: &Address) -> impl Iterator<Item = Departure> {
-    HANDOVERS.at(REGISTER.0).iter_under(address).map(|it| it.1)
-}
-
-/// The numbers of all who have given up an address.
-fn past_holders(address: &Address) -> Vec<u64> {
-    earlier_holders(address).chain(REGISTER.departure(address)).map(|it| it.number()).collect()
-}
-
-fn given_up_ms(address: &Address) -> Option<u64> {
-    REGISTER.departure(address)?.time_ms()
 }
 
 /// Records the coins that came with the call, and returns their number.
@@ -209,40 +154,18 @@ pub(crate) fn ask(currency: String) -> u64 {
 
 pub(crate) fn cancel(number: u64) -> (Address, Amount) {
     let (context, found) = (context(), Found::of(number));
-    let CashOut { stage, amount, .. } = found.0;
+    let CashOut { stage, amount, address, .. } = found.0;
     require!(stage == CashOutStage::Asked, "it is already cancelled, or in a file for the bank");
     REGISTER.settled();
-    let owner = found.certain_owner();
+    // A key that signs is not lost, so it needs no row, unless it may be stolen.
+    let is_payer = context.caller == address && !REGISTER.is_retired(&address);
+    let owner = if is_payer { address } else { found.refund_address() };
     if context.caller != owner {
         REGISTER.require_officer_or_staff();
     }
     adjust(number, Amount::ZERO, amount);
     found.credit(&owner, CashOutStage::Cancelled);
     (owner, amount)
-}
-
-/// Returns whether this changes whom it was assigned to.
-pub(crate) fn assign(number: u64, to: Address) -> bool {
-    let found = Found::of(number);
-    let is_open = matches!(found.0.stage, CashOutStage::Asked | CashOutStage::Exported);
-    require!(is_open, "its coins have gone back already");
-    REGISTER.settled();
-    let earlier = ASSIGNED.get(&number).map(|it| it.0);
-    let needs_a_word = earlier.is_some() || found.owner().is_none();
-    require!(needs_a_word, "there is no doubt whose this cash-out is");
-    if to != found.0.address {
-        let owner = REGISTER.owner_of(&to).map(|it| it.0);
-        let owner = owner.filter(|it| past_holders(&found.0.address).contains(it)).or_fail(
-            "give the address that asked, or the present one of a member who has had that",
-        );
-        require!(
-            past_holders(&to).iter().all(|it| *it == owner),
-            "another member has had that address, so it may be in the wrong row: give the address \
-             that asked or, if that key is lost, first move its member to a new one"
-        );
-    }
-    ASSIGNED.insert(&number, &(to, given_up_ms(&to)));
-    earlier != Some(to)
 }
 
 pub(crate) fn close_run(id: String, first: u64, last: u64, seal: Digest) {
@@ -261,21 +184,16 @@ pub(crate) fn note_returns(numbers: &Vec<u64>) {
 
 fn returns(hash: &Digest) -> Vec<CashOut> {
     let numbers = RETURNS.get(hash).or_fail("these returns have not been noted");
-    all(&mut numbers.into_iter())
+    numbers.into_iter().map(|number| Found::of(number).0).collect()
 }
 
-pub(crate) fn is_among(number: u64, returns: &Digest) -> bool {
-    RETURNS.get(returns).is_some_and(|it| it.contains(&number))
-}
-
-/// The same returns as the board must see them: one that is assigned names whom it would credit.
-pub(crate) fn returns_as_assigned(hash: &Digest) -> Vec<CashOut> {
+/// The same returns as the board must see them: with the row that each would credit.
+pub(crate) fn returns_as_credited(hash: &Digest) -> Vec<CashOut> {
     let mut all = returns(hash);
     for cash_out in all.iter_mut().filter(|it| it.stage == CashOutStage::Exported) {
-        if let Some((to, _)) = ASSIGNED.get(&cash_out.number) {
-            cash_out.address = to;
-            cash_out.member =
-                REGISTER.owner_of(&to).map_or_else(|| "(in no row)".into(), |it| it.1.id);
+        match Found::as_stored(cash_out.number).heir() {
+            Some((_, heir)) => (cash_out.member, cash_out.address) = (heir.id, heir.address),
+            None => cash_out.member = "(in no row)".into(),
         }
     }
     all
@@ -314,7 +232,7 @@ pub(crate) fn free_returns(hash: &Digest) -> Freed {
 pub(crate) fn credit_returns(Freed(all): Freed) {
     REGISTER.settled();
     for found in all {
-        let owner = found.certain_owner();
+        let owner = found.refund_address();
         found.credit(&owner, CashOutStage::Returned);
     }
 }
@@ -323,26 +241,42 @@ pub(crate) fn page(after: u64) -> Vec<(CashOut, Option<String>)> {
     let mut page = Vec::new();
     for number in (after..LAST_NUMBER.get().unwrap_or(0)).take(PER_PAGE) {
         let found = Found::of(number + 1);
-        let present = found.members_address();
-        // Undoing one mistaken import must not put every waiting payment in doubt.
-        let is_theirs = found.owner().unwrap_or(found.0.address) == present;
-        let Found(cash_out, member, _) = found;
-        let id =
-            REGISTER.owner_of(&present).filter(|it| is_theirs && it.0 == member).map(|it| it.1.id);
-        let id = id.filter(|id| *id == cash_out.member && !REGISTER.was_anothers(id, member));
-        page.push((cash_out, id.filter(|id| REGISTER.payee(id) == Payee::At(present))));
+        let (heir, Found(cash_out, member, _)) = (found.heir(), found);
+        let is_plain = |(number, heir): &(u64, Member)| {
+            (*number, &heir.id) == (member, &cash_out.member)
+                && !REGISTER.was_anothers(&heir.id, member)
+                && REGISTER.payee(&heir.id) == Payee::At(heir.address)
+        };
+        let id = heir.filter(is_plain).map(|(_, heir)| heir.id);
+        page.push((cash_out, id));
     }
     page
 }
 
-pub(crate) fn of_member(member: u64, skip: u32) -> Vec<CashOut> {
-    all(&mut BY_MEMBER.iter_under(&member).map(|((_, number), ())| number).skip(skip as usize))
+pub(crate) fn of_member(
+    Identity { number, id, member, .. }: Identity,
+    left_with: Option<Address>,
+    skip: u32,
+) -> Vec<CashOut> {
+    let (mut holders, mut numbers) = (vec![number], Vec::new());
+    REGISTER.each_holder_of_keys(number, member.map(|it| it.address).or(left_with), &mut |other| {
+        if !holders.contains(&other) {
+            holders.push(other);
+        }
+    });
+    for holder in &holders {
+        for ((_, asked), ()) in BY_MEMBER.iter_under(holder) {
+            numbers.insert(numbers.partition_point(|it| *it < asked), asked);
+        }
+    }
+    let own = numbers.into_iter().map(Found::of).filter(|it| it.shown_to() == Some(number));
+    let named = |Found(cash_out, then, _)| match then == number {
+        true => cash_out,
+        false => CashOut { member: id.clone(), ..cash_out },
+    };
+    own.skip(skip as usize).take(PER_PAGE).map(named).collect()
 }
 
 pub(crate) fn run_of(number: u64) -> Option<BankRun> {
     RUNS.iter_from(&number).next().map(|(_, run)| run)
-}
-
-fn all(numbers: &mut dyn Iterator<Item = u64>) -> Vec<CashOut> {
-    numbers.take(PER_PAGE.max(MAX_RETURNS)).map(|number| Found::of(number).0).collect()
 }

@@ -163,22 +163,13 @@ mod methods {
         cash_outs::cancel(number)
     }
 
-    /// Says to which address a cash-out's coins go back, where that is in doubt. That ends any proposal to
-    /// credit it, since its approvers meant another.
+    /// Tells programs that were written for release 0.5.0 what to do instead.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn assign_cash_out(number: u64, to: Address) {
-        if !cash_outs::assign(number, to) {
-            return;
-        }
-        let mut outdated = Vec::new();
-        for (_, (Proposal { action, .. }, _)) in PROPOSALS.iter_under(&REGISTER.term().number) {
-            if let PaymentKind::Returns { hash, .. } = &action.order.kind
-                && cash_outs::is_among(number, hash)
-            {
-                outdated.push(action);
-            }
-        }
-        outdated.iter().for_each(|action| APPROVALS.drop_futile(action));
+        _ = (number, to);
+        fail!(
+            "a cash-out belongs to the address that paid it: use `treasury rekey` or `treasury correct`"
+        );
     }
 
     /// Puts the next cash-outs into a bank run. From then on only the board can credit them again.
@@ -271,7 +262,7 @@ mod methods {
     }
 
     /// A page of the cash-outs after a number, or else of those that no run covers. Each has its member's
-    /// id, unless that has changed since, another member has had it, or the cash-out may be another's. An
+    /// id, unless that has changed since, another member has had it, or the cash-out has proved to be another's. An
     /// empty page is the end.
     #[view]
     fn cash_outs(after: Option<u64>) -> Vec<(CashOut, Option<String>)> {
@@ -281,8 +272,10 @@ mod methods {
     /// A page of a member's cash-outs, oldest first. An empty page is the end.
     #[view]
     fn cash_outs_of(who: Who, skip: u32) -> Vec<CashOut> {
-        let person = REGISTER.person(&who).filter(|it| it.is_followed);
-        person.map_or(Vec::new(), |it| cash_outs::of_member(it.number, skip))
+        let Some(identity) = REGISTER.identity(&who).filter(|it| !it.is_unknown) else {
+            return Vec::new();
+        };
+        cash_outs::of_member(identity, REGISTER.person(&who).and_then(|it| it.address), skip)
     }
 
     /// The run that covers a cash-out's number.
@@ -291,11 +284,11 @@ mod methods {
         cash_outs::run_of(number)
     }
 
-    /// The cash-outs that an order of returns credits. Until then, one that is assigned has the address and
-    /// the member that it is assigned to.
+    /// The cash-outs that an order of returns credits. Until then, each has the address and the member
+    /// that it would credit.
     #[view]
     fn returns(hash: Digest) -> Vec<CashOut> {
-        cash_outs::returns_as_assigned(&hash)
+        cash_outs::returns_as_credited(&hash)
     }
 
     /// The title of an order that is pending or paid.

@@ -63,10 +63,9 @@ pub(crate) fn load(order: &Order, ListChunk { index, rows: bytes, proof }: &List
     }
     let (register, mut rows, mut last) =
         (Record::kept(&key.1, upload.time_ms).register, ListRows::of(bytes), first);
-    let (holdings, spell) = (HOLDINGS.at(register.0), register.counts().spell);
-    let is_leavers = |address| {
-        register.departure(&address).is_some_and(|last| last.cause_in(|| spell) == Cause::Left)
-    };
+    let holdings = HOLDINGS.at(register.0);
+    let is_leavers =
+        |address| register.departure(&address).is_some_and(|last| last.cause() == Cause::Left);
     for row in rows.by_ref() {
         require!(row.paid().is_some(), "a row holds back more than its amount");
         let is_known = holdings.contains(&row.address) || is_leavers(row.address);

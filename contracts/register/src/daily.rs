@@ -52,8 +52,9 @@ pub(crate) fn make_batch(batch: &Batch, mut watch: impl FnMut(&Change)) -> Summa
     let changes = stored.flatten().inspect(|change| {
         count += 1;
         require!(count <= batch.changes, "the batch has more changes than it states");
-        let needs_amendment = matches!(change, Change::MoveBack { .. } | Change::Link { .. });
-        require!(!needs_amendment, "a batch can neither undo a move nor link a row of 0.1.0");
+        let needs_amendment =
+            matches!(change, Change::Link { .. } | Change::Lose { .. } | Change::Readmit { .. });
+        require!(!needs_amendment, "only an amendment can link a row, state a lost key or readmit");
         if batch.revision < now {
             require_unchanged(change, has_changed);
         }
@@ -75,11 +76,9 @@ fn require_unchanged(change: &Change, has_changed: impl Fn(&[u8]) -> bool) {
     if let Some(id) = change.member() {
         require(id.as_bytes());
     }
-    // Whoever left an address meanwhile would come back with it.
-    if let Change::Add(Member { address, .. })
-    | Change::Retire { address }
-    | Change::Restore { address } = change
-        && let Some(last) = FORMER.get(address)
+    // Someone may have left the address meanwhile, or lost its key.
+    if let Some((_, address)) = change.arrival()
+        && let Some(last) = FORMER.get(&address)
     {
         require(last.id.as_ref());
     }
@@ -168,7 +167,7 @@ fn weight(change: &Change) -> u64 {
             }
             *shares
         }
-        _ => beyond("it changes an address"),
+        _ => beyond("it changes an id or an address"),
     }
 }
 

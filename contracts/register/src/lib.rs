@@ -10,23 +10,24 @@
 mod daily;
 mod links;
 mod members;
+mod stated;
 
 use marrowgate_sdk::is_contract;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Basis, CashOutTerms, Change, Chunk, Decision, Digest, Excerpt, Fate, Former, Identity, Import,
     LoadedChunk, MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers,
-    Page, Piece, Post, Proposal, ProposalId, Recovery, RegisterAction, ShareTransfer, Summary, Who,
-    proposal_id,
+    Page, Piece, Post, Proposal, ProposalId, Recovery, RegisterAction, ShareTransfer, Stated,
+    Summary, Who, proposal_id,
 };
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::layout::{
-    BEFORE_RULES_4_MS, CASH_OUT_OFFER, Departure, FORMER, RECOVERY, Register, STAFF, TERM, TOTALS,
-    Term,
+    BEFORE_RULES_4_MS, CASH_OUT_OFFER, Departure, FORMER, RECOVERY, Register, STAFF, STATED, TERM,
+    TOTALS, Term,
 };
 use treasury_core::{Added, page};
 
-use crate::members::Edit;
+use crate::members::{Edit, NOT_BY_SHEET};
 
 marrowgate_sdk::board!(store = 0, key = b"o", skip = 4, goes_first = true);
 
@@ -116,10 +117,7 @@ mod methods {
         let mut edit = Edit::begin();
         let import = edit.summary.import.as_mut().or_fail("no import has been approved");
         let leaf = chunk.leaf_in(import).or_fail("the chunk is not part of the approved import");
-        let moves_back = chunk.changes.iter().any(|it| matches!(it, Change::MoveBack { .. }));
-        require!(!moves_back, "an import cannot bring back an address that a move retired");
-        let links = chunk.changes.iter().any(|it| matches!(it, Change::Link { .. }));
-        require!(!links, "an import cannot link a row of 0.1.0 to a member");
+        require!(chunk.changes.iter().all(Change::is_of_a_sheet), "{NOT_BY_SHEET}");
         let mark = (import.revision, leaf);
         if LOADED.get(&chunk.index) != Some(mark) {
             LOADED.insert(&chunk.index, &mark);
@@ -245,6 +243,12 @@ mod methods {
         REGISTER.identity(&who)
     }
 
+    /// What the board has last said of an address.
+    #[view]
+    fn stated(address: Address) -> Option<Stated> {
+        STATED.get(&address)
+    }
+
     #[view]
     fn members(from: Option<Address>, limit: Option<u32>) -> Page<Member> {
         REGISTER.page(from, limit, |member| member)
@@ -312,7 +316,7 @@ fn check_officers(Officers { addresses, threshold }: &Officers) {
 }
 
 fn as_former(address: Address, last: Departure) -> Former {
-    Former { address, cause: REGISTER.cause(&last), id: last.id.into() }
+    Former { address, cause: last.cause(), id: last.id.into() }
 }
 
 /// Whether `action` has been taken, and is one that cannot be meant twice. Otherwise it fails the call
@@ -401,7 +405,7 @@ fn take(action: RegisterAction) -> Summary {
         }
         RegisterAction::Amend(changes) => {
             REGISTER.settled();
-            Edit::begin_approved().amend(changes)
+            Edit::begin_approved().apply(changes)
         }
         RegisterAction::Batch(batch) => daily::make_batch(&batch, |_| ()),
         RegisterAction::MoveShares(transfer) => daily::transfer_shares(&transfer),

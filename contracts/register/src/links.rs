@@ -16,8 +16,3 @@ pub(crate) fn unlink(old_id: &str, old_address: Address) {
     require!(LINKS.contains(&row), "no member is linked to this id and address");
     LINKS.remove(&row);
 }
-
-/// The number of the member to whom the rows with `old_id` at `old_address` are linked.
-pub(crate) fn linked(old_id: impl AsRef<[u8]>, old_address: Address) -> Option<u64> {
-    LINKS.get(&(old_address, key_of(old_id)))
-}

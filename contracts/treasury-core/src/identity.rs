@@ -4,7 +4,7 @@
 //! A member is instead found in a snapshot by the id that they had then, and known by the number.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, Identity, Who};
+use marrowgate_treasury_types::{Identity, Who};
 
 use crate::layout::{
     ALIASES, Departure, FORMER, HANDOVERS, RENAMES, Register, SUMMARY, Seat, TRACES, first_number,
@@ -67,11 +67,6 @@ impl Register {
         (found == address).then_some(last)
     }
 
-    /// The cause of a departure as it stands.
-    pub fn cause(self, departure: &Departure) -> Cause {
-        departure.cause_in(|| self.counts().spell)
-    }
-
     /// Whoever answers to `who`, or else last did.
     pub fn person(self, who: &Who) -> Option<Person> {
         if let Some(seat) = self.holding(who) {
@@ -100,8 +95,7 @@ impl Register {
         };
         let is_known =
             member.is_some() || left.is_some() || TRACES.at(self.0).contains(&key_of(person.id));
-        let (Person { number, id, is_followed, .. }, left) =
-            (person, left.map(|it| self.cause(&it)));
+        let (Person { number, id, is_followed, .. }, left) = (person, left.map(|it| it.cause()));
         is_known.then_some(Identity {
             number,
             id: id.into(),

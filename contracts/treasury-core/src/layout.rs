@@ -8,7 +8,7 @@ use marrowgate_sdk::Context;
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    CashOutTerms, Cause, MAX_PAGE, Member, Officers, Page, Post, Recovery, Summary, Who,
+    CashOutTerms, Cause, MAX_PAGE, Member, Officers, Page, Post, Recovery, Stated, Summary, Who,
 };
 
 use crate::{Added, Id};
@@ -42,6 +42,12 @@ pub const MOVES: Map<(u64, u64), Address> = Map::new(b'1');
 /// By an address in [`MOVES`]: the last revision up to which a member had it who then got another.
 #[collection]
 pub const MOVED_FROM: Map<Address, u64> = Map::new(b'2');
+/// What the board has last said of each address, since rules 6. One that is in a row is never lost.
+#[collection]
+pub const STATED: Map<Address, Stated> = Map::new(b'J');
+/// By number: the addresses that have ever been stated as a member's lost keys.
+#[collection]
+pub const LOST_KEYS: Map<(u64, Address), ()> = Map::new(b'm');
 /// Stands for the revisions to come.
 pub const LATEST: u64 = u64::MAX;
 /// By number: the ids that earlier releases corrected, which did not record when.
@@ -128,7 +134,7 @@ pub struct Alias {
 /// How a member left an address.
 #[data]
 pub struct Departure {
-    /// Why. [`Register::cause`] says what has come of a removal.
+    /// Why, as it was stored. Read it with [`Departure::cause`].
     pub cause: Cause,
     /// Their id then.
     pub id: Id,
@@ -144,7 +150,7 @@ pub struct Detail {
     pub number: u64,
     /// When they left, or 0 if that was under the first release.
     pub time_ms: u64,
-    /// The spell in which they were taken out, unless they have been added again since.
+    /// Set if an earlier release took them out, and did not add them again.
     pub awaited_in: Option<u64>,
 }
 
@@ -154,11 +160,10 @@ impl Departure {
         self.detail.0.map_or_else(|| first_number(self.id), |detail| detail.number)
     }
 
-    /// Why they left, as it stands in `spell`: a removal that nothing followed is a leaving.
-    pub fn cause_in(&self, spell: impl FnOnce() -> u64) -> Cause {
-        let awaited_in = self.detail.0.and_then(|detail| detail.awaited_in);
-        let has_left = self.cause == Cause::Removed && awaited_in.is_some_and(|it| it != spell());
-        if has_left { Cause::Left } else { self.cause }
+    /// Why they left. An earlier release's removal that nothing followed is a leaving.
+    pub fn cause(&self) -> Cause {
+        let is_final = self.detail.0.is_some_and(|detail| detail.awaited_in.is_some());
+        if self.cause == Cause::Removed && is_final { Cause::Left } else { self.cause }
     }
 
     /// When they left, unless that was under the first release.
@@ -174,11 +179,11 @@ pub struct Trace {
     pub number: u64,
     /// Their address then.
     pub address: Address,
-    /// The spell in which adding the id brings them back.
+    /// Only earlier releases used this.
     pub awaited_in: Option<u64>,
     /// Whether an earlier release brought them back under another id. [`RENAMES`] tells since.
     pub is_back: bool,
-    /// Whether the first release took them out, so that the address and the spell are inferred.
+    /// Whether the first release took them out, so that the address is inferred.
     pub is_guess: bool,
     /// The revision that took them out, unless an earlier release did.
     pub changed: Added<u64>,
@@ -192,11 +197,11 @@ pub struct Counts {
     pub numbers: u64,
     /// When the revision last rose, or 0 if it has not since the first release.
     pub changed_ms: u64,
-    /// A *spell* is one amendment, or the imports up to the first that is finished.
+    /// Only earlier releases used this.
     pub spell: u64,
-    /// Whether this spell has taken out anyone who may be added again.
+    /// Whether the change that is under way has taken anyone out.
     pub awaits: bool,
-    /// Whether the first release began this spell.
+    /// Whether the first release began that change.
     pub inherited: bool,
     /// How often a member has got another address, from the first change that rules 4 approved.
     pub moves: Added<u64>,

@@ -14,6 +14,7 @@ mod paging;
 pub mod past;
 pub mod payees;
 pub mod record_dates;
+pub mod successors;
 mod waiting;
 
 pub use added::Added;

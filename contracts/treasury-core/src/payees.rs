@@ -65,7 +65,7 @@ impl Register {
         if let Some(seat) = self.holding(&Who::Address(*address)) {
             return Some((seat.1.number(), member(seat)));
         }
-        let last = self.departure(address).filter(|last| self.cause(last) == Cause::Left)?;
+        let last = self.departure(address).filter(|last| last.cause() == Cause::Left)?;
         Some((last.number(), Member { id: last.id.into(), address: *address, shares: 0 }))
     }
 

@@ -80,3 +80,5 @@ pub struct BankRun {
 
 /// How histories and the books name a cash-out. No new payment's id has a space, so none is alike.
 pub const CASH_OUT_MEMO: &str = "cash-out ";
+/// In the refusal of a refund whose address leads to no row.
+pub const HAS_NO_OWNER: &str = "waits until the board has said whose key paid it";

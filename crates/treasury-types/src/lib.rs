@@ -32,7 +32,7 @@ pub use ballot::{
 };
 pub use batch::{Batch, Excerpt, MAX_BATCH_CHANGES, Piece, ShareTransfer};
 pub use cash_out::{
-    BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, Stamp,
+    BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, HAS_NO_OWNER, MAX_RETURNS, Stamp,
 };
 pub use election::{
     BallotDetails, BallotResult, BallotRules, CANDIDATES_PER_CHUNK, Count, MAX_CANDIDATES,
@@ -51,7 +51,8 @@ pub use payment::{
 pub use payment_name::{BadNewName, MAX_TITLE_BYTES, check_new_name, check_title};
 pub use pot::{Pot, Pots};
 pub use register::{
-    Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,
+    Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Stated,
+    Summary, Who,
 };
 pub use skeleton::{skeleton, spaced_skeleton};
 pub use staff::{BEYOND_REGISTRAR, Post, Quota, Role};

@@ -43,38 +43,47 @@ pub enum Who {
 }
 
 /// A change to one member. It fails if the register is not as it expects.
+///
+/// A sheet only adds, removes and sets shares. Any change of an id or an address is *stated*: it has a
+/// variant of its own that gives the reason, and no import may hold it.
 #[data]
 #[allow(missing_docs, reason = "the fields are a member's")]
 pub enum Change {
-    /// Adds a row whose id and address are both free. The address must not be retired.
-    ///
-    /// It is the member whom a [`Change::Remove`] has just taken out under this id, or else this
-    /// address's last holder if they left the register, or else the one who left it with this id
-    /// and address, or else a new member.
+    /// Adds a new member, or brings back the one who left with this very id and address. It fails for an
+    /// address that is retired or another's, and for an id that the same import has taken from another address.
     Add(Member),
-    /// Takes a member out, and frees their address. They have left unless the same import or
-    /// amendment adds their id again.
+    /// Takes a member out. The address stays theirs, as a leaver's.
     Remove { id: String },
     /// Gives a member a new number of shares.
     SetShares { id: String, shares: u64 },
-    /// Gives a member an address that is neither a member's nor retired, and retires their old one.
+    /// The same person has a new key. Their old address is retired, and the new one is its *successor*. That
+    /// must be no member's, no leaver's, and not retired.
     Move { id: String, address: Address },
-    /// Moves a member who is at `from` to a retired address of their own. No import may hold this.
+    /// Only earlier releases made this. It is now a [`Change::Correct`].
     MoveBack { id: String, from: Address, address: Address },
-    /// Retires an address that a removal freed, because its member now has another.
+    /// Only earlier releases' imports made this.
     Retire { address: Address },
-    /// Undoes a [`Change::Retire`]. It cannot undo a move.
+    /// Only earlier releases' imports made this.
     Restore { address: Address },
-    /// Takes a member out whose id will not be added again. The same import can then correct the
-    /// id, by adding another at their address.
+    /// The same as [`Change::Remove`]. Earlier releases told the two apart.
     Leave { id: String },
     /// States that the rows with `old_id` at `old_address`, in the dividends and ballots of 0.1.0, are
-    /// those of the member `id`, or with no `id` takes that back. No import may hold this.
+    /// those of the member `id`, or with no `id` takes that back.
     Link { id: Option<String>, old_id: String, old_address: Address },
+    /// The same person has another id. Members may trade ids within one amendment or batch.
+    Rename { id: String, new_id: String },
+    /// This address is the member's, even if it is retired or a leaver's, and their present one never was.
+    /// Members may trade addresses within one amendment or batch.
+    Correct { id: String, address: Address },
+    /// An address that is in no member's row was a key of this member or leaver, and is lost. Their present
+    /// one becomes its successor.
+    Lose { id: String, address: Address },
+    /// Brings back the leaver with this number, who left with the row's address or with its id.
+    Readmit { number: u64, member: Member },
 }
 
 impl Change {
-    /// The id of the one member whom it concerns, unless it concerns an address or the past.
+    /// The id of the one member whose changes alone can outdate it, if there is one.
     pub fn member(&self) -> Option<&str> {
         match self {
             Self::Add(Member { id, .. })
@@ -82,23 +91,60 @@ impl Change {
             | Self::SetShares { id, .. }
             | Self::Move { id, .. }
             | Self::MoveBack { id, .. }
-            | Self::Leave { id } => Some(id),
-            Self::Retire { .. } | Self::Restore { .. } | Self::Link { .. } => None,
+            | Self::Leave { id }
+            | Self::Rename { id, .. }
+            | Self::Correct { id, .. } => Some(id),
+            _ => None,
         }
     }
+
+    /// Whether a sheet can ask for it.
+    pub fn is_of_a_sheet(&self) -> bool {
+        matches!(
+            self,
+            Self::Add(_) | Self::Remove { .. } | Self::Leave { .. } | Self::SetShares { .. }
+        )
+    }
+
+    /// The address that it puts into a row, with that row's id.
+    pub fn arrival(&self) -> Option<(&str, Address)> {
+        match self {
+            Self::Add(Member { id, address, .. })
+            | Self::Readmit { member: Member { id, address, .. }, .. }
+            | Self::Move { id, address }
+            | Self::MoveBack { id, address, .. }
+            | Self::Correct { id, address } => Some((id, *address)),
+            _ => None,
+        }
+    }
+}
+
+/// What the board has last said of an address.
+#[data]
+#[derive(Copy)]
+pub enum Stated {
+    /// It has corrected a row to this address or away from it. The key is not known to be lost.
+    Corrected,
+    /// The key is lost.
+    Lost {
+        /// The number of the member whose it was.
+        number: u64,
+        /// Their next address.
+        successor: Address,
+    },
 }
 
 /// How a member came to leave an address.
 #[data]
 #[derive(Copy)]
 pub enum Cause {
-    /// They were taken out, and have another address or are about to. Anyone may have this one.
+    /// It was never theirs, or an earlier release's import passed it on. Anyone may have it.
     Removed,
-    /// An import gave them another, and retired this one.
+    /// An earlier release's import gave them another, and retired this one.
     Replaced,
-    /// A move gave them another, and retired this one.
+    /// They have a new key, and this one is retired.
     Moved,
-    /// They left the register. They come back if the address is added again.
+    /// They left the register. The address is still theirs.
     Left,
 }
 

@@ -10,7 +10,7 @@ use std::time::Instant;
 use marrowgate_client::api::{CallRequest, Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_treasury::{
-    self as treasury, Member, Question, Reader, Replaced, Sender, Tally, Treasury, Who, on,
+    self as treasury, Member, Question, Reader, Sender, Tally, Treasury, Who, on,
 };
 use marrowgate_types::{Action, Amount, Call, Hash, SecretKey, encode};
 
@@ -93,15 +93,9 @@ async fn main() -> Result<()> {
     let members = sheet(&people);
     timed("import, 1% moved", async {
         let sheet = treasury::Roster::of(&members)?.into();
-        let plan = treasury::plan_import(
-            client,
-            treasury,
-            &sheet,
-            Replaced::Refuse,
-            treasury::Vouched::ALL,
-            |_, _| (),
-        )
-        .await?;
+        let plan =
+            treasury::plan_import(client, treasury, &sheet, &[], treasury::Vouched::ALL, |_, _| ())
+                .await?;
         treasury::import(sender, treasury, &plan.expect("members have moved"), |_, _| {}).await
     })
     .await?;

@@ -12,15 +12,16 @@ use marrowgate_treasury_types::MAX_PIECE_BYTES;
 use marrowgate_types::{Address, Call, Hash, encode};
 
 use crate::accounts::{account_number, lacks_address};
-use crate::people::{People, Person, Removal, Written};
+use crate::people::{People, Removal, Written};
 use crate::reader::ATTEMPTS;
 use crate::sheet::changes::{RowWish, Wished};
 use crate::sheet::{BadRows, Mistake, stands_for_none};
+use crate::taken_out::TakenOut;
 use crate::twins::is_number;
 use crate::{
     BadMembers, Batch, Cause, Change, Difference, Digest, Error, Former, ImportPlan,
-    MAX_BATCH_CHANGES, Member, NEW_ACCOUNT, NewAccounts, Payee, Piece, Reader, Register, Replaced,
-    Sender, Totals, Treasury, UNSTATED, Vouched, check_payable,
+    MAX_BATCH_CHANGES, Member, NEW_ACCOUNT, NewAccounts, Payee, Piece, Reader, Register, Sender,
+    Totals, Treasury, UNSTATED, Vouched, check_payable,
 };
 
 /// How many ids, or addresses, one view looks up.
@@ -92,9 +93,20 @@ fn hash_of(piece: &Piece) -> Digest {
 pub async fn plan_changes(
     reader: &Reader,
     wished: &[Wished],
-    replaced: Replaced,
+    undo: &[u64],
     vouched: Vouched,
 ) -> Result<Option<ImportPlan>, Error> {
+    let mut wished = wished.to_vec();
+    if !undo.is_empty() {
+        let bare = wished.iter().filter(|it| it.is_bare()).map(|it| &*it.id);
+        let back = TakenOut::read(reader, undo).await?.returning(reader, bare).await?;
+        for Wished { id, wish, .. } in &mut wished {
+            if let RowWish::Set { address: address @ None, .. } = wish {
+                *address = back.get(id).copied();
+            }
+        }
+    }
+    let wished = &wished[..];
     let payees = reader.each_payee(&Vec::from_iter(wished.iter().map(|row| &*row.id))).await?;
     let unknown = wished.iter().zip(&payees).filter(|it| *it.1 == Payee::Unknown).map(|it| it.0);
     let joining = HashSet::from_iter(
@@ -120,10 +132,10 @@ pub async fn plan_changes(
     if let Some(Member { id, .. }) = sheet.iter().find(|row| row.address == fund) {
         return Err(BadMembers::Strands { id: id.clone(), what: "the treasury's own" }.into());
     }
-    match ImportPlan::between(&register, &sheet, replaced) {
+    match ImportPlan::between(&register, &sheet) {
         Ok(plan) => {
             check_people(&plan, &register, wished, &spellings, vouched)?;
-            check_earlier_ids(&register, wished, &payees)?;
+            check_known_ids(reader, &plan, (wished, &payees), undo).await?;
             Ok(Some(plan.within(totals)).filter(|it| it.difference() != Difference::default()))
         }
         Err(BadMembers::Retired(retired)) => {
@@ -139,6 +151,26 @@ pub async fn plan_changes(
         }
         Err(error) => Err(error.into()),
     }
+}
+
+/// Refuses each row that joins under an id which may still mean someone else.
+async fn check_known_ids(
+    reader: &Reader,
+    plan: &ImportPlan,
+    (wished, payees): (&[Wished], &[Payee]),
+    undo: &[u64],
+) -> Result<(), Error> {
+    let known = wished.iter().zip(payees).filter(|it| *it.1 != Payee::Unknown).map(|it| it.0);
+    let written = HashMap::<_, _>::from_iter(known.filter_map(|row| match row.wish {
+        RowWish::Set { address, .. } => Some((&*row.id, address.unwrap_or(UNSTATED))),
+        RowWish::Remove { .. } => None,
+    }));
+    let mut joiners = plan.review().rows.iter().filter(|it| it.before().is_none());
+    if !joiners.any(|it| it.after().is_some_and(|new| written.contains_key(&*new.id))) {
+        return Ok(());
+    }
+    let written = |id: &str| written.get(id).copied().unwrap_or(UNSTATED);
+    TakenOut::read(reader, undo).await?.check(reader, plan, written).await
 }
 
 /// The addresses that each row which removes someone points to: the one that it states, and the one at
@@ -199,24 +231,6 @@ fn check_new_accounts(
     Ok(bad_rows.check()?)
 }
 
-/// Refuses each bare row that would admit someone under a known id which no former address shows. An
-/// address keeps only its last id, so a move or a correction hides the earlier ones.
-fn check_earlier_ids(
-    register: &Register,
-    wished: &[Wished],
-    payees: &[Payee],
-) -> Result<(), Error> {
-    let former = register.former.iter().map(|it| &it.id);
-    let shown = BTreeSet::from_iter(register.members.iter().map(|it| &it.id).chain(former));
-    let mut bad_rows = BadRows::default();
-    for (row, &payee) in wished.iter().zip(payees) {
-        if payee != Payee::Unknown && row.is_bare() && !row.removes() && !shown.contains(&row.id) {
-            bad_rows.add(row.line, Mistake::EarlierId(row.id.clone()));
-        }
-    }
-    Ok(bad_rows.check()?)
-}
-
 /// By the id of each row without an address, the other ids that a program may have turned into it.
 type Spellings<'a> = HashMap<&'a str, Vec<String>>;
 
@@ -262,7 +276,7 @@ fn check_people(
             |other: &&str| present.contains(other) && (joins || !listed.contains(other));
         let twin = spellings.get(id).into_iter().flatten().map(String::as_str).find(may_be_meant);
         let written = Written { id, is_bare: row.is_bare(), pair: pairs.get(id).copied(), twin };
-        if let Person::Doubtful(why) = people.who(&written) {
+        if let Some(why) = people.doubt(&written) {
             bad_rows.add(row.line, Mistake::Unsure(why));
         }
     }
@@ -365,13 +379,7 @@ pub async fn proposed_batch(reader: &Reader, batch: &Batch) -> Result<Option<Pro
         return Ok(None);
     }
     let ids = BTreeSet::from_iter(changes.iter().filter_map(Change::member));
-    let address = |change: &Change| match *change {
-        Change::Add(Member { address, .. })
-        | Change::Retire { address }
-        | Change::Restore { address } => Some(address),
-        _ => None,
-    };
-    let addresses = Vec::from_iter(changes.iter().filter_map(address));
+    let addresses = Vec::from_iter(changes.iter().filter_map(|it| Some(it.arrival()?.1)));
     let plan = match read_excerpt(reader, &Vec::from_iter(ids), &addresses).await {
         Ok((register, totals)) => replan(&register, &changes).map(|plan| plan.within(totals)),
         Err(Error::HalfLoaded) => None,
@@ -391,7 +399,6 @@ fn replan(register: &Register, changes: &[Change]) -> Option<ImportPlan> {
             _ => {}
         }
     }
-    let plan =
-        ImportPlan::between(register, &Vec::from_iter(rows.into_values()), Replaced::Restore);
+    let plan = ImportPlan::between(register, &Vec::from_iter(rows.into_values()));
     plan.ok().filter(|plan| plan.changes().1.eq(changes.iter().cloned()))
 }

@@ -27,7 +27,7 @@ const PUT_BACK: Range<usize> = 16..24;
 pub struct Request {
     /// What views show of it.
     pub cash_out: CashOut,
-    /// The number of its member.
+    /// The number of the member whose row had its address.
     pub owner: u64,
     /// None if the fund of 0.4.0 took it.
     pub stamp: Option<Stamp>,
@@ -93,11 +93,6 @@ impl Treasury {
     /// Gives back the coins of a cash-out that is in no bank run.
     pub fn cancel_cash_out(&self, number: u64) -> Call {
         call(self.fund, "cancel_cash_out", &number, units::CASH_OUT)
-    }
-
-    /// An officer's word that the coins of a cash-out whose owner is in doubt go back to the address `to`.
-    pub fn assign_cash_out(&self, number: u64, to: Address) -> Call {
-        call(self.fund, "assign_cash_out", &(number, to), units::PROPOSAL)
     }
 
     /// Puts the cash-outs from `first` to `last` into a bank run.
@@ -252,6 +247,12 @@ impl Reader {
     /// A member's cash-outs, oldest first.
     pub async fn cash_outs_of(&self, who: &Who) -> Result<Vec<CashOut>, Error> {
         self.list(self.treasury().fund, "cash_outs_of", who).await
+    }
+
+    /// The cash-outs that this very address has paid, oldest first.
+    pub async fn cash_outs_from(&self, address: Address) -> Result<Vec<CashOut>, Error> {
+        let all = self.requests(&self.bank_runs().await?).await?.into_iter().map(|it| it.cash_out);
+        Ok(all.filter(|it| it.address == address).collect())
     }
 
     /// Every bank run, oldest first.

@@ -49,6 +49,10 @@ pub enum Error {
          the joiners with --changes, which gives them other accounts"
     )]
     ClaimedAccount(Address),
+    #[error(
+        "the register has no record of a revision {0}: give the one that the mistaken import printed"
+    )]
+    NoSuchRevision(u64),
     #[error("only {0} may reserve")]
     NotSteward(Address),
     #[error("transaction {id} failed: {}", reason.escape_debug())]

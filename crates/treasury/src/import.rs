@@ -2,9 +2,6 @@
 //!
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
-mod leavers;
-mod moved;
-
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
@@ -14,7 +11,6 @@ use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
-use self::leavers::Leavers;
 use crate::narrowing::Narrowing;
 use crate::new_accounts::invited_accounts;
 use crate::packing::FirstRuns;
@@ -22,10 +18,11 @@ use crate::plan::check_one;
 use crate::published::{Edits, Replanning};
 use crate::reader::ATTEMPTS;
 use crate::stranding::check_each_payable;
+use crate::taken_out::TakenOut;
 use crate::{
     BadMembers, Basis, Decision, Difference, Digest, Error, FirstImport, Import, ImportPlan,
     LoadedChunk, MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction,
-    Replaced, Roster, Summary, Totals, Treasury, Vouched, approval_nonce, on,
+    Roster, Summary, Totals, Treasury, Vouched, approval_nonce, on,
 };
 
 /// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
@@ -270,14 +267,15 @@ pub async fn create(
 
 /// What it takes to make the register equal to `sheet`, or nothing if it is. If an import of the
 /// same sheet was interrupted, this is the rest of that one, and needs no new approvals.
+/// A row with no address brings back the member whom one of the revisions in `undo` has removed under its id.
 /// `progress` hears how many of the register's members have been read, of how many.
 pub async fn plan_import(
     client: &Client,
     treasury: Treasury,
     sheet: &Arc<Roster>,
-    replaced: Replaced,
+    undo: &[u64],
     vouched: Vouched,
-    mut progress: impl FnMut(u64, u64),
+    progress: impl FnMut(u64, u64),
 ) -> Result<Option<ImportPlan>, Error> {
     for member in sheet.iter() {
         check_one(&member)?;
@@ -287,16 +285,13 @@ pub async fn plan_import(
     }
     check_each_payable(client, sheet.iter()).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
-    let (mut plan, mut unfinished) = compare(&reader, sheet, replaced, &mut progress).await?;
-    let is_half_loaded = unfinished.is_some();
-    if replaced == Replaced::Restore && !is_half_loaded {
-        moved::check(&reader, sheet).await?;
-    }
-    let leavers = (replaced == Replaced::Restore).then(|| Leavers::of(&plan)).flatten();
-    if let Some(leavers) = &leavers {
-        (plan, unfinished) =
-            compare(&reader, &leavers.fill(sheet)?.into(), replaced, progress).await?;
-    }
+    let undone = if undo.is_empty() { None } else { Some(TakenOut::read(&reader, undo).await?) };
+    let filled = match &undone {
+        Some(undone) => undone.fill(&reader, sheet).await?.map(Arc::new),
+        None => None,
+    };
+    let sheet = filled.as_ref().unwrap_or(sheet);
+    let (plan, unfinished) = compare(&reader, sheet, progress).await?;
     if let Some((old, new)) = plan.review().rewritten_id().filter(|_| unfinished.is_none()) {
         return Err(BadMembers::Rewritten { old: old.into(), new: new.into() }.into());
     }
@@ -317,14 +312,16 @@ pub async fn plan_import(
     };
     // An import that is being resumed was approved as a whole.
     if !plan.is_resumed() {
-        if replaced == Replaced::Restore && is_half_loaded {
-            moved::check(&reader, sheet).await?;
+        if plan.difference().added > 0 {
+            let written = |id: &str| sheet.with_id(id).map_or(NOBODY, |row| sheet.address(row));
+            let taken_out = match undone {
+                Some(undone) => undone,
+                None => TakenOut::read(&reader, undo).await?,
+            };
+            taken_out.check(&reader, &plan, written).await?;
         }
         plan.check_people(vouched)?;
         check_unclaimed(&reader, &plan).await?;
-        if let Some(leavers) = leavers {
-            leavers.check(&reader, &plan, vouched).await?;
-        }
     }
     Ok(Some(plan))
 }
@@ -377,12 +374,11 @@ async fn published_cut(reader: &Reader, root: Digest) -> Result<Option<FirstRuns
 async fn compare(
     reader: &Reader,
     sheet: &Arc<Roster>,
-    replaced: Replaced,
     progress: impl FnMut(u64, u64),
 ) -> Result<(ImportPlan, Option<Unfinished>), Error> {
     let begin = |register| Narrowing::new(reader.treasury().register, register, sheet.clone());
     let (narrowing, _, unfinished) = read_register(reader, begin, Narrowing::add, progress).await?;
-    Ok((narrowing.plan(replaced)?, unfinished))
+    Ok((narrowing.plan()?, unfinished))
 }
 
 /// The import that a pending proposal is for, if its proposer has published it.
@@ -398,7 +394,7 @@ pub async fn proposed_import(
     let (replanning, totals, _) = read_register(reader, begin, Replanning::add, |_, _| ()).await?;
     let (narrowing, first_runs) = (replanning.finish(), edits.first_runs);
     drop(edits);
-    let plan = narrowing.and_then(|it| it.plan(Replaced::Restore).ok());
+    let plan = narrowing.and_then(|it| it.plan().ok());
     let plan = plan.map(|plan| plan.within(totals).cut_as(action, first_runs));
     Ok(plan.filter(|plan| plan.action() == *action))
 }

@@ -17,6 +17,7 @@ mod error;
 mod export;
 mod fate;
 mod founding;
+mod identity;
 mod import;
 mod invitees;
 mod list;
@@ -33,7 +34,6 @@ mod plan;
 mod published;
 mod reader;
 mod respelling;
-mod retirement;
 mod review;
 mod roster;
 pub mod sheet;
@@ -41,6 +41,7 @@ mod sides;
 mod slate;
 mod stranding;
 mod table;
+mod taken_out;
 pub mod totals;
 mod twins;
 pub mod units;
@@ -67,14 +68,14 @@ pub use list::{ListPlan, Listed, SharedIds};
 pub use marrowgate_treasury_types::{
     BEYOND_REGISTRAR, BadName, Ballot, BallotAction, BallotDetails, BallotResult, BallotRules,
     BankRun, Basis, Batch, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, Cause, Change,
-    Chunk, Count, Decision, Digest, Excerpt, Fate, Former, FundAction, Identity, Import, LastVote,
-    List, ListChunk, ListRow, LoadedChunk, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES,
-    MAX_PIECE_BYTES, MAX_RETURNS, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order,
-    Page, Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post, Pot, Pots, Proposal,
-    ProposalId, Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction, Role, Row,
-    ShareTransfer, Slate, Stamp, Standing, StatementLine, Summary, Tally, Terms, Upload, Who,
-    check_label, check_name, check_new_name, check_title, likeness, share_of, skeleton,
-    spaced_skeleton,
+    Chunk, Count, Decision, Digest, Excerpt, Fate, Former, FundAction, HAS_NO_OWNER, Identity,
+    Import, LastVote, List, ListChunk, ListRow, LoadedChunk, MAX_AMENDMENTS, MAX_BATCH_CHANGES,
+    MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES, MAX_RETURNS, MAX_SEATS, Member,
+    NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Particulars, Payee, Payment, PaymentKind,
+    Piece, Portion, Post, Pot, Pots, Proposal, ProposalId, Prospect, Question, Quorum, Quota,
+    RecordDate, Recovery, RegisterAction, Role, Row, ShareTransfer, Slate, Stamp, Standing, Stated,
+    StatementLine, Summary, Tally, Terms, Upload, Who, check_label, check_name, check_new_name,
+    check_title, likeness, share_of, skeleton, spaced_skeleton,
 };
 pub use new_accounts::NewAccounts;
 pub use pairing::RowChanges;
@@ -82,7 +83,6 @@ pub use people::{Unsure, Vouched};
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
 pub use respelling::may_respell;
-pub use retirement::Replaced;
 pub use review::{Large, Review, RowChange, Totals};
 pub use roster::{IdSet, Roster};
 pub use slate::SlatePlan;

@@ -11,11 +11,10 @@ use marrowgate_types::Address;
 
 use crate::accounts::{in_order_of_joining, lacks_address};
 use crate::plan::{check_one, unchosen};
-use crate::retirement::Retirements;
 use crate::sides::Sides;
 use crate::{
-    BadMembers, ImportPlan, Member, Register, Replaced, Review, Roster, RowChanges, Totals,
-    UNSTATED,
+    BadMembers, ImportPlan, Member, Register, Review, Roster, RowChanges, Totals, UNSTATED,
+    identity,
 };
 
 /// Is shown each member of a register in turn.
@@ -85,17 +84,14 @@ impl Narrowing {
         self.left_out.others_below(self.sides.sheet().len())
     }
 
-    pub(crate) fn plan(mut self, replaced: Replaced) -> Result<ImportPlan, BadMembers> {
+    pub(crate) fn plan(mut self) -> Result<ImportPlan, BadMembers> {
         self.sides.finish_holders();
         self.give_accounts();
         self.check()?;
-        let Self { revision, mut sides, left_out, totals: before, .. } = self;
-        let retirements = Retirements::of(&mut sides, replaced)?;
-        let is_back = |address| retirements.brought_back.binary_search(address).is_ok();
-        let restored = sides.former().iter().filter(|it| is_back(&it.address)).cloned().collect();
+        identity::check(&self.sides, self.rows())?;
+        let Self { revision, sides, left_out, totals: before, .. } = self;
         let (after, rows) = (sides.sheet().totals(), left_out.others_below(sides.sheet().len()));
-        let review = Review { before, after, rows: RowChanges::of(sides, rows), restored };
-        Ok(ImportPlan::new(revision, review, retirements))
+        Ok(ImportPlan::new(revision, Review { before, after, rows: RowChanges::of(sides, rows) }))
     }
 
     /// Gives the numbers that [`give_accounts`](crate::give_accounts) does.
@@ -180,7 +176,6 @@ mod tests {
             left in btree_map(0..12u8, (0..9u8, 0..4usize), 0..3),
             edits in btree_map(0..9u8, prop::option::of((0..15u8, 1..3u64)), 0..4),
             is_blank: [bool; 9],
-            restores: bool,
         ) {
             let mut taken = HashSet::new();
             let held = Vec::from_iter(held.into_iter().filter(|(_, code)| taken.insert(*code)));
@@ -196,16 +191,15 @@ mod tests {
                 Some(member(id, edits.get(&id).copied().unwrap_or(old)?))
             };
             let sheet = Vec::from_iter((0..9).filter_map(row));
-            let replaced = if restores { Replaced::Restore } else { Replaced::Refuse };
             let bare = Register { revision: 3, members: Vec::new(), former: former.collect() };
             let narrowed = Roster::of(&sheet).and_then(|roster| {
                 let mut narrowing = Narrowing::new(GUARDIAN, bare.clone(), roster.into());
                 members.iter().for_each(|it| narrowing.add(it));
-                narrowing.plan(replaced)
+                narrowing.plan()
             });
             let register = Register { members, ..bare };
             let sheet = give_accounts(GUARDIAN, &register, &sheet, 1);
-            let whole = ImportPlan::between(&register, &sheet, replaced);
+            let whole = ImportPlan::between(&register, &sheet);
             let facts = |plan: ImportPlan| (plan.action(), plan.difference(), plan.review().clone());
             prop_assert_eq!(narrowed.ok().map(facts), whole.ok().map(facts));
         }

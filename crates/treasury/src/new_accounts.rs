@@ -11,7 +11,7 @@ use marrowgate_types::Address;
 use crate::accounts::lacks_address;
 use crate::batch::read_excerpt;
 use crate::{
-    Change, Error, MAX_BATCH_CHANGES, Member, Reader, Register, RegisterAction, account_number,
+    Error, MAX_BATCH_CHANGES, Member, Reader, Register, RegisterAction, account_number,
     give_accounts,
 };
 
@@ -48,10 +48,10 @@ impl NewAccounts {
         }
         let mut holders = BTreeMap::new();
         for change in changes {
-            if let Change::Add(Member { id, address, .. }) | Change::Move { id, address } = change
+            if let Some((id, address)) = change.arrival()
                 && account_number(guardian, address).is_some()
             {
-                holders.entry(address).or_insert(id);
+                holders.entry(address).or_insert(id.to_owned());
             }
         }
         let (known, _) =
@@ -70,12 +70,12 @@ impl NewAccounts {
         Ok(Self { guardian, proposed, lowest_free })
     }
 
-    /// The account for one member.
-    pub fn for_member(&self, id: &str) -> Address {
-        self.proposed
-            .get(id)
-            .copied()
-            .unwrap_or(Address::of_member(self.guardian, self.lowest_free))
+    /// The account for one member, which no other then gets.
+    pub fn for_member(&mut self, id: &str) -> Address {
+        self.proposed.get(id).copied().unwrap_or_else(|| {
+            self.lowest_free += 1;
+            Address::of_member(self.guardian, self.lowest_free - 1)
+        })
     }
 
     /// `sheet` with an address in every row. `register` has the members whom it concerns.

@@ -112,8 +112,8 @@ fn most_units(change: &Change, is_fresh: bool) -> Units {
         Change::Add(new) => (75, 11, &*new.id),
         Change::SetShares { id, .. } => (19, 5, &**id),
         Change::Remove { id } | Change::Leave { id } => (45, 8, &**id),
-        Change::Move { .. } | Change::MoveBack { .. } => return DEAREST,
         Change::Retire { .. } | Change::Restore { .. } | Change::Link { .. } => (40, 0, ""),
+        _ => return DEAREST,
     };
     Units(fixed + (id.len() as u64 * per_ten_bytes).div_ceil(10))
 }

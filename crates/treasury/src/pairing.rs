@@ -1,14 +1,14 @@
 //! Which member of the register each row of a sheet is, and so what an import changes.
 //!
-//! Rows are paired as the register pairs them: by id, and by address those that are left or renumbered.
+//! Rows are paired by id, once [`identity`](crate::identity) has refused any that would change an id or an address.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
 use crate::sides::Sides;
-use crate::{Cause, Difference, Member, NOBODY, RowChange};
+use crate::{Cause, Difference, NOBODY, RowChange};
 
 /// A [`RowChange`], as positions in the [`Sides`].
 #[derive(Clone, Copy)]
@@ -33,19 +33,11 @@ impl Pair {
         }
     }
 
-    /// Whether it has the same id on both sides.
-    pub(crate) fn keeps_id(self, sides: &Sides) -> bool {
-        matches!(self, Self::Changed { holder, row } if sides.row_named(holder) == Some(row))
-    }
-
     /// The shares whose dividends it sends elsewhere.
     fn weight(self, sides: &Sides) -> u64 {
         let old = self.holder().map_or(0, |it| sides.old_shares(it));
         let new = self.row().map_or(0, |it| sides.sheet().shares(it));
-        match self {
-            Self::Changed { holder, row } if sides.row_at(holder) == Some(row) => old.abs_diff(new),
-            _ => old.max(new),
-        }
+        old.abs_diff(new)
     }
 
     fn id(self, sides: &Sides) -> &str {
@@ -63,8 +55,6 @@ pub struct RowChanges(Arc<Pairing>);
 
 struct Pairing {
     sides: Sides,
-    /// By row.
-    is_renumbered: Vec<bool>,
     /// Each pair as its row. A removed holder is numbered after the rows.
     order: Vec<u32>,
     /// For an added row, the position of its [`leaver`](RowChange::Added) among the former addresses.
@@ -74,33 +64,24 @@ struct Pairing {
 
 impl Pairing {
     fn pair(&self, number: u32) -> Pair {
-        let Self { sides, is_renumbered, .. } = self;
-        if let Some(holder) = number.checked_sub(sides.sheet().len()) {
+        if let Some(holder) = number.checked_sub(self.sides.sheet().len()) {
             return Pair::Removed { holder };
         }
         let row = number;
-        let by_id = sides.holder_named(row).filter(|_| !is_renumbered[row as usize]);
-        match by_id.or_else(|| sides.holder_at(row).filter(|&it| self.row_by_id(it).is_none())) {
-            Some(holder) => Pair::Changed { holder, row },
-            None => Pair::Added { row },
-        }
-    }
-
-    fn row_by_id(&self, holder: u32) -> Option<u32> {
-        self.sides.row_named(holder).filter(|&row| !self.is_renumbered[row as usize])
+        self.sides
+            .holder_named(row)
+            .map_or(Pair::Added { row }, |holder| Pair::Changed { holder, row })
     }
 
     /// The pairs that differ among these `rows` and the holders, with the most at stake first.
     fn differing(&self, rows: impl Iterator<Item = u32>) -> Vec<u32> {
         let sides = &self.sides;
         let differs = |&row: &u32| {
-            let stayer = sides.holder_named(row).filter(|&it| sides.row_at(it) == Some(row));
-            stayer.is_none_or(|it| sides.old_shares(it) != sides.sheet().shares(row))
+            sides
+                .holder_named(row)
+                .is_none_or(|it| sides.old_shares(it) != sides.sheet().shares(row))
         };
-        let is_removed = |&holder: &u32| {
-            self.row_by_id(holder).is_none()
-                && sides.row_at(holder).is_none_or(|row| self.pair(row).holder() != Some(holder))
-        };
+        let is_removed = |&holder: &u32| sides.row_named(holder).is_none();
         let removed = sides.holders().filter(is_removed).map(|it| sides.sheet().len() + it);
         let mut order = Vec::from_iter(rows.filter(differs).chain(removed));
         let weight = |&number: &u32| Reverse(self.pair(number).weight(sides));
@@ -116,10 +97,9 @@ impl Pairing {
 
 impl RowChanges {
     /// Only these `rows` of the sheet may differ from the register.
-    pub(crate) fn of(sides: Sides, rows: impl Iterator<Item = u32> + Clone) -> Self {
-        let is_renumbered = renumbered(&sides, rows.clone());
+    pub(crate) fn of(sides: Sides, rows: impl Iterator<Item = u32>) -> Self {
         let (order, leavers, counts) = Default::default();
-        let mut all = Pairing { sides, is_renumbered, order, leavers, counts };
+        let mut all = Pairing { sides, order, leavers, counts };
         all.order = all.differing(rows);
         let left = all.sides.former().iter().zip(0..).filter(|(it, _)| it.cause == Cause::Left);
         let left_from: HashMap<_, _> = left.clone().map(|(it, at)| (it.address, at)).collect();
@@ -133,8 +113,7 @@ impl RowChanges {
                     all.counts.added += 1;
                 }
                 Pair::Removed { .. } => all.counts.removed += 1,
-                pair if pair.keeps_id(&all.sides) => all.counts.changed += 1,
-                Pair::Changed { .. } => all.counts.renamed += 1,
+                Pair::Changed { .. } => all.counts.changed += 1,
             }
         }
         Self(Arc::new(all))
@@ -165,32 +144,15 @@ impl RowChanges {
         })
     }
 
-    /// The members among them who get another address, as they are and as they will be.
-    pub fn moves(&self) -> impl Iterator<Item = (Member, Member)> + Send {
-        let sides = self.sides();
-        self.moved_pairs().map(|(holder, row)| (sides.old_member(holder), sides.new_member(row)))
-    }
-
-    /// The same, as holders and rows.
-    pub(crate) fn moved_pairs(&self) -> impl Iterator<Item = (u32, u32)> {
-        let both = self.pairs().filter_map(|pair| pair.holder().zip(pair.row()));
-        both.filter(|&(holder, row)| self.sides().row_at(holder) != Some(row))
-    }
-
     pub(crate) fn pairs(&self) -> impl Iterator<Item = Pair> + Clone {
         self.0.order.iter().map(|&number| self.0.pair(number))
-    }
-
-    /// Whether a holder is paired with the row that has their id.
-    pub(crate) fn keeps_id(&self, holder: u32) -> bool {
-        self.0.row_by_id(holder).is_some()
     }
 
     pub(crate) fn sides(&self) -> &Sides {
         &self.0.sides
     }
 
-    /// How many there are of each kind. No addresses are counted.
+    /// How many there are of each kind.
     pub fn counts(&self) -> Difference {
         self.0.counts
     }
@@ -214,34 +176,4 @@ impl fmt::Debug for RowChanges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.iter()).finish()
     }
-}
-
-/// By row, whether its id passes from one member to another, as when 1 and 2 become 2 and 3.
-///
-/// Such ids lie on a chain that begins with a new id at a member's address, follows that member's id
-/// to its address in the sheet, and so on, and ends where a member leaves or has left.
-fn renumbered(sides: &Sides, rows: impl Iterator<Item = u32>) -> Vec<bool> {
-    let vacated = |cause| {
-        sides
-            .former()
-            .iter()
-            .filter(move |it| it.cause == cause && sides.holder_after(it).is_none())
-    };
-    let left: HashSet<_> = vacated(Cause::Left).map(|it| it.address).collect();
-    // An unfinished import has taken these out to move them, so their ids are not new.
-    let moving: HashSet<_> = vacated(Cause::Removed).map(|it| &*it.id).collect();
-    let chain = |mut row: u32| {
-        let mut rows = Vec::new();
-        while let Some(holder) = sides.holder_at(row) {
-            let Some(next) = sides.row_named(holder) else { return rows };
-            rows.push(next);
-            row = next;
-        }
-        if left.contains(&sides.new_address(row)) { rows } else { Vec::new() }
-    };
-    let is_new =
-        |&row: &u32| sides.holder_named(row).is_none() && !moving.contains(sides.sheet().id(row));
-    let mut is_renumbered = vec![false; sides.sheet().len() as usize];
-    rows.filter(is_new).flat_map(chain).for_each(|row| is_renumbered[row as usize] = true);
-    is_renumbered
 }

@@ -1,11 +1,11 @@
 //! The changes of the register that await approval.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use marrowgate_types::Address;
 
 use crate::{
-    Cause, Change, Error, Member, Payee, Reader, RegisterAction, proposed_batch, proposed_import,
+    Change, Error, Member, Payee, Reader, RegisterAction, Who, proposed_batch, proposed_import,
 };
 
 impl Reader {
@@ -27,37 +27,32 @@ impl Reader {
         Ok(())
     }
 
-    /// Those of these ids that are a leaver's, and that a pending proposal adds at another address, each
-    /// with the leaver's address.
+    /// Those of these ids that a pending proposal gives to someone else than the member or leaver whom they
+    /// mean now, each with that one's address.
     pub(crate) async fn passing_ids(
         &self,
         ids: impl Iterator<Item = &str>,
     ) -> Result<HashMap<String, Address>, Error> {
-        let former = self.former().await?;
-        let left = former.iter().filter(|it| it.cause == Cause::Left).map(|it| &*it.id);
-        let left = HashSet::<_>::from_iter(left);
-        let ids = Vec::from_iter(ids.filter(|id| left.contains(id)));
-        let mut passing = HashMap::new();
-        if ids.is_empty() {
-            return Ok(passing);
-        }
-        let mut payees =
-            HashMap::<_, _>::from_iter(ids.iter().copied().zip(self.each_payee(&ids).await?));
+        let mut given = HashMap::new();
         self.each_pending_change(|change| match change {
-            // Only a present member can be taken out, and adding their id again just moves them.
-            Change::Remove { id } => {
-                payees.remove(id.as_str());
+            Change::Add(Member { id, address, .. })
+            | Change::Readmit { member: Member { id, address, .. }, .. } => {
+                given.insert(id.clone(), Who::Address(*address));
             }
-            Change::Add(Member { id, address, .. }) => {
-                if let Some(&Payee::At(leavers)) = payees.get(id.as_str())
-                    && leavers != *address
-                {
-                    passing.insert(id.clone(), leavers);
-                }
-            }
+            Change::Rename { id, new_id } => _ = given.insert(new_id.clone(), Who::Id(id.clone())),
             _ => {}
         })
         .await?;
+        let ids = Vec::from_iter(ids.filter(|&id| given.contains_key(id)));
+        let mut passing = HashMap::new();
+        for (id, payee) in ids.iter().zip(self.each_payee(&ids).await?) {
+            let Payee::At(now) = payee else { continue };
+            let then = match &given[*id] {
+                Who::Address(address) => Some(*address),
+                who => self.member(who).await?.map(|it| it.address),
+            };
+            passing.extend((then != Some(now)).then(|| ((*id).to_owned(), now)));
+        }
         Ok(passing)
     }
 }

@@ -1,10 +1,7 @@
-//! Who each row of an import is: a member, someone new, or doubtful.
+//! Whether a row that has no address is a member's, someone new, or doubtful.
 //!
-//! A sheet has no members' numbers, so the register goes by ids and addresses, as [`pairing`](crate::pairing)
-//! does. Money, votes and statements then follow that choice. Wherever the same row could have been
+//! Such a row has only its id, which a program may have rewritten. Wherever the same row could have been
 //! written for another person, the import is refused until its importer has said who is meant.
-
-use std::collections::HashMap;
 
 use marrowgate_types::Address;
 
@@ -12,60 +9,70 @@ use crate::accounts::loosely;
 use crate::pairing::Pair;
 use crate::sides::{Sides, last_by_key};
 use crate::table::number;
-use crate::{Cause, RowChanges, UNSTATED};
+use crate::{RowChanges, UNSTATED};
 
 /// What an importer has said of all their rows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Vouched {
-    /// Each member who gets another address is still the same person.
-    pub same_people: bool,
     /// No new id without an address is the corrected id of a member who is removed.
     pub new_people: bool,
 }
 
 impl Vouched {
-    /// Both, as for a plan that is only shown.
-    pub const ALL: Self = Self { same_people: true, new_people: true };
+    /// As for a plan that is only shown.
+    pub const ALL: Self = Self { new_people: true };
 }
 
-/// Why a row may be someone other than the register would take it for.
+/// Why a row does not say whose it is.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Unsure {
     #[error(
-        "member {0:?} gets another address, and their money and votes would follow. If each such member \
-         is the same person as before, add --same-people. To give an id to someone else, remove its \
-         member in one import, and add the newcomer in the next"
+        "member {id:?} has the address {present}, and a sheet changes none: write that, or leave the cell \
+         empty. If they have a new key, run `treasury rekey` first, and if that address was never theirs, \
+         `treasury correct`. To give the id to someone else, remove its member in one import, and add the \
+         newcomer in the next"
     )]
-    Moved(String),
+    OtherAddress { id: String, present: Address },
+    #[error(
+        "{id:?} has the address of member {present:?}, and a sheet changes no id: write the id as the \
+         register has it. If it is to change, run `treasury rename` first, and if that address was never \
+         that member's, `treasury correct`"
+    )]
+    OtherId { id: String, present: String },
+    #[error(
+        "{id:?} has the address with which member {leaver:?} left. If they are one person, bring them back \
+         with `treasury readmit`, which takes the new id as --as. Anyone else needs an address of their own"
+    )]
+    LeaversAddress { id: String, leaver: String },
+    #[error(
+        "{id:?} is an earlier id of member {present:?}: write that, or undo the change with `treasury \
+         rename`. For a joiner, keep that member's row, and write `new` as the joiner's address"
+    )]
+    EarlierId { id: String, present: String },
+    #[error(
+        "member {id:?} has left, and the id may be a joiner's now. If the row is the leaver's, write their \
+         address {address} in it, and for someone else, `new`{}",
+        .change.map_or(String::new(), |it| format!(". If revision {it} removed them by mistake, add --undo {it}"))
+    )]
+    HasLeft { id: String, address: Address, change: Option<u64> },
+    #[error(
+        "member {id:?} may be the one whom the mistaken or unfinished import has removed from {address}. If \
+         so, write that address in the row, and run `treasury rekey` afterwards if they have a new key. If \
+         it is someone else, leave the row to the next import"
+    )]
+    JustRemoved { id: String, address: Address },
     #[error(
         "{id:?} would get a new account, but may be the corrected id of a member who is removed, such \
-         as {earlier:?} at {address}. If so, write that member's address in the row. If all who join are \
+         as {earlier:?} at {address}. If so, run `treasury rename` first. If all who join are \
          other people than those who leave, add --new-people"
     )]
     Corrected { id: String, earlier: String, address: Address },
     #[error(
-        "member {earlier:?} has left or is leaving, and {id:?} may be them. If so, write their address \
-         {address} in the row. For someone else, write `new` there"
+        "member {earlier:?} has left or is leaving, and {id:?} may be them. If so, write the id as the \
+         register has it, and their address {address} in the row. For someone else, write `new` there"
     )]
     Returning { id: String, earlier: String, address: Address },
-    #[error(
-        "member {0:?} has left, and the id may be a joiner's now. In the row, write the last address that \
-         `treasury statement` shows, or for someone else leave the row to the next import. If the \
-         mistaken import removed each such member, \
-         add --same-people instead, and leave any change of an address to the next import"
-    )]
-    MayHaveLeft(String),
-    #[error(
-        "member {id:?} says `new`, but may be the one whom the mistaken import removed from {address}. If \
-         so, write that address in the row. If it is someone else, leave the row to the next import"
-    )]
-    MayHaveJoined { id: String, address: Address },
-    #[error(
-        "an import has moved member {id:?} from {earlier}, and a row with no address would leave them at \
-         {present}. That may be the mistake which you are undoing, so write the right address in the row"
-    )]
-    MayBeMisplaced { id: String, earlier: Address, present: Address },
     #[error(
         "member {id:?} is not in the register, but {twin:?} is: write the id as it is there. For a new \
          member with this id, give an address, or write `new` as their address"
@@ -76,15 +83,6 @@ pub enum Unsure {
          each of them a row, with their present shares if those stay"
     )]
     Twin { id: String, twin: String },
-}
-
-/// Who a row is.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Person {
-    /// A present or former member, who keeps their number.
-    Member,
-    New,
-    Doubtful(Unsure),
 }
 
 /// A row as its author wrote it, and what the register would make of it.
@@ -117,10 +115,6 @@ pub(crate) struct People<'a> {
     removed: Vec<u32>,
     /// Finds one of those or, numbered after the holders, someone who left earlier.
     gone_like: Box<FindById<'a>>,
-    /// By their ids, the addresses of those whom an unfinished import has taken out.
-    awaited: HashMap<&'a str, Address>,
-    /// How many of those who have left had each id, and the address of one.
-    leavers: HashMap<&'a str, (usize, Address)>,
 }
 
 impl<'a> People<'a> {
@@ -132,11 +126,6 @@ impl<'a> People<'a> {
         let left = (sides.holders().end..).zip(sides.former()).filter(move |(_, it)| {
             !it.cause.retires() && (removal == Removal::Stated || sides.row_after(it).is_none())
         });
-        let (mut awaited, mut leavers) = (HashMap::new(), HashMap::new());
-        for (_, it) in left.clone().filter(|(_, it)| sides.holder_after(it).is_none()) {
-            awaited.extend((it.cause == Cause::Removed).then_some((&*it.id, it.address)));
-            leavers.entry(&*it.id).or_insert((0, it.address)).0 += 1;
-        }
         let gone = left.map(|it| it.0).chain(removed.clone());
         let by = |key: fn(&str) -> String| {
             let find = last_by_key(gone.clone(), move |it| key(gone_as(sides, it).0));
@@ -148,55 +137,37 @@ impl<'a> People<'a> {
             vouched,
             removed,
             gone_like: Box::new(move |id| by_spelling(id).or_else(|| by_unbroken(id))),
-            awaited,
-            leavers,
         }
     }
 
-    pub(crate) fn who(&self, written: &Written<'_>) -> Person {
-        let (&Written { id, is_bare, pair, twin }, sides) = (written, self.sides);
-        let moved = || match self.vouched.same_people {
-            true => Person::Member,
-            false => Person::Doubtful(Unsure::Moved(id.into())),
-        };
-        match (pair, twin.filter(|_| is_bare)) {
+    /// Why a row may be someone other than the register would take it for, if it may.
+    pub(crate) fn doubt(
+        &self,
+        &Written { id, is_bare, pair, twin }: &Written<'_>,
+    ) -> Option<Unsure> {
+        match (pair, twin) {
+            _ if !is_bare => None,
             (Some(Pair::Added { .. }), Some(twin)) => {
-                Person::Doubtful(Unsure::Respelt { id: id.into(), twin: twin.into() })
+                Some(Unsure::Respelt { id: id.into(), twin: twin.into() })
             }
-            (_, Some(twin)) => Person::Doubtful(Unsure::Twin { id: id.into(), twin: twin.into() }),
-            (Some(Pair::Added { .. }), None) if is_bare => self.joiner(id),
-            (Some(Pair::Added { row }), None) => match self.awaited.get(id) {
-                Some(&address) if address != sides.new_address(row) => moved(),
-                _ if sides.was_given_up(sides.new_address(row)) => Person::Member,
-                _ => Person::New,
-            },
-            (Some(Pair::Changed { holder, row }), None) if sides.row_at(holder) != Some(row) => {
-                moved()
-            }
-            (Some(Pair::Changed { .. } | Pair::Removed { .. }) | None, None) => Person::Member,
+            (_, Some(twin)) => Some(Unsure::Twin { id: id.into(), twin: twin.into() }),
+            (Some(Pair::Added { .. }), None) => self.joiner(id),
+            (_, None) => None,
         }
     }
 
-    /// Who a row is that has no address, and an id that no member has.
-    fn joiner(&self, id: &str) -> Person {
+    /// The same for a row that has no address, and an id that no member has.
+    fn joiner(&self, id: &str) -> Option<Unsure> {
         let named = |gone| {
             let (earlier, address) = gone_as(self.sides, gone);
             (id.to_owned(), earlier.to_owned(), address)
         };
         if let Some((id, earlier, address)) = (self.gone_like)(id).map(named) {
-            return Person::Doubtful(Unsure::Returning { id, earlier, address });
+            return Some(Unsure::Returning { id, earlier, address });
         }
-        match self.removed.first().copied().filter(|_| !self.vouched.new_people).map(named) {
-            Some((id, earlier, address)) => {
-                Person::Doubtful(Unsure::Corrected { id, earlier, address })
-            }
-            None => Person::New,
-        }
-    }
-
-    /// The address with which the only leaver to have had this very id left.
-    pub(crate) fn sole_leaver(&self, id: &str) -> Option<Address> {
-        self.leavers.get(id).filter(|(count, _)| *count == 1).map(|&(_, address)| address)
+        let (id, earlier, address) =
+            self.removed.first().copied().filter(|_| !self.vouched.new_people).map(named)?;
+        Some(Unsure::Corrected { id, earlier, address })
     }
 }
 
@@ -205,10 +176,7 @@ pub(crate) fn doubts(rows: &RowChanges, vouched: Vouched) -> impl Iterator<Item 
     let (people, sheet) = (People::of(rows, Removal::Implied, vouched), rows.sides().sheet());
     rows.pairs().filter_map(move |pair| {
         let (id, is_bare) = (sheet.id(pair.row()?), sheet.address(pair.row()?) == UNSTATED);
-        match people.who(&Written { id, is_bare, pair: Some(pair), twin: None }) {
-            Person::Doubtful(why) => Some(why),
-            Person::Member | Person::New => None,
-        }
+        people.doubt(&Written { id, is_bare, pair: Some(pair), twin: None })
     })
 }
 

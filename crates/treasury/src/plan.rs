@@ -19,8 +19,6 @@ use crate::merkle::{PADDING, Tree};
 use crate::narrowing::Narrowing;
 use crate::packing::{FirstRuns, Packing};
 use crate::pairing::Pair;
-use crate::retirement::{Replaced, Retirements};
-use crate::sides::{PackedAddress, Sides};
 use crate::{
     BadName, Change, Chunk, Former, Import, LoadedChunk, Member, NOBODY, RegisterAction, Review,
     Roster, Totals, Unsure, Vouched, check_name, people,
@@ -49,6 +47,12 @@ pub enum BadMembers {
     Unsure { first: Unsure, others: usize },
 }
 
+impl BadMembers {
+    pub(crate) fn unless_sure(mut doubts: impl Iterator<Item = Unsure>) -> Result<(), Self> {
+        doubts.next().map_or(Ok(()), |first| Err(Self::Unsure { first, others: doubts.count() }))
+    }
+}
+
 /// How much an import has left to change, by kind.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Difference {
@@ -56,14 +60,8 @@ pub struct Difference {
     pub added: u64,
     /// Members in the register only.
     pub removed: u64,
-    /// Members in both, with another address or other shares.
+    /// Members in both, with other shares.
     pub changed: u64,
-    /// Members whose id is corrected: the sheet has another at their address.
-    pub renamed: u64,
-    /// Addresses that it retires.
-    pub retired: u64,
-    /// Addresses in the sheet that an earlier import retired, and that this one brings back.
-    pub restored: u64,
 }
 
 /// What an import is planned from.
@@ -83,12 +81,10 @@ pub struct ImportPlan {
     revision: u64,
     difference: Difference,
     review: Review,
-    /// Holders, by id. A moved member is removed and added, so that members can trade addresses.
+    /// Holders, by id.
     leaving: Vec<u32>,
-    restored: Vec<Address>,
     /// Rows, by address. The register keeps members so, and a chunk then writes to one part of it.
     coming: Vec<u32>,
-    retired: Vec<PackedAddress>,
     is_resumed: bool,
     /// Whether nobody has left an address, or will by this import.
     is_fresh: bool,
@@ -109,17 +105,11 @@ struct Cut {
 impl ImportPlan {
     /// The import of `members` into a register that has never had any.
     pub fn first(members: &[Member]) -> Result<Self, BadMembers> {
-        Self::between(&Register::default(), members, Replaced::Refuse)
+        Self::between(&Register::default(), members)
     }
 
     /// The import that turns `register` into `sheet`.
-    ///
-    /// A sheet that holds a retired address is refused, unless `replaced` says otherwise.
-    pub fn between(
-        register: &Register,
-        sheet: &[Member],
-        replaced: Replaced,
-    ) -> Result<Self, BadMembers> {
+    pub fn between(register: &Register, sheet: &[Member]) -> Result<Self, BadMembers> {
         sheet.iter().try_for_each(check_one)?;
         let roster = Roster::of(sheet)?;
         if let Some(member) = sheet.iter().find(|it| lacks_address(it)) {
@@ -130,30 +120,23 @@ impl ImportPlan {
         // Nobody is given an account, so any guardian will do.
         let mut narrowing = Narrowing::new(NOBODY, bare, roster.into());
         register.members.iter().for_each(|it| narrowing.add(it));
-        narrowing.plan(replaced)
+        narrowing.plan()
     }
 
-    pub(crate) fn new(revision: u64, review: Review, retirements: Retirements) -> Self {
-        let Retirements { retired, restored, brought_back } = retirements;
+    pub(crate) fn new(revision: u64, review: Review) -> Self {
         let (sides, pairs) = (review.rows.sides(), review.rows.pairs());
-        let leaving = pairs.clone().filter_map(Pair::holder).filter(|&it| !stays(sides, it));
+        let leaving = pairs.clone().filter(|it| it.row().is_none()).filter_map(Pair::holder);
         let mut leaving = Vec::from_iter(leaving);
         leaving.sort_unstable_by_key(|&holder| sides.old_id(holder));
         let mut coming = Vec::from_iter(pairs.filter_map(Pair::row));
         coming.sort_unstable_by_key(|&row| sides.new_address(row));
         Self {
             revision,
-            difference: Difference {
-                retired: retired.len() as u64,
-                restored: brought_back.len() as u64,
-                ..review.rows.counts()
-            },
+            difference: review.rows.counts(),
             is_fresh: sides.former().is_empty() && leaving.is_empty(),
             review,
             leaving,
-            restored,
             coming,
-            retired,
             is_resumed: false,
             packing: Packing::Small,
             cut: OnceLock::new(),
@@ -162,33 +145,20 @@ impl ImportPlan {
 
     /// The changes of each chunk of [`Self::removals`].
     fn removing(&self) -> impl Iterator<Item = Vec<Change>> {
-        let (rows, sides) = (&self.review.rows, self.review.rows.sides());
-        // A leaver's address may go to a corrected id, so the register must know at once that they left.
-        let removals =
-            self.leaving.iter().copied().map(|holder| match sides.old_id(holder).into() {
-                id if sides.row_at(holder).is_some() && !rows.keeps_id(holder) => {
-                    Change::Leave { id }
-                }
-                id => Change::Remove { id },
-            });
-        let restored = self.restored.iter().copied().map(|address| Change::Restore { address });
-        self.packing.cut(removals.chain(restored))
+        let sides = self.review.rows.sides();
+        self.packing
+            .cut(self.leaving.iter().map(|&it| Change::Remove { id: sides.old_id(it).into() }))
     }
 
     /// The changes of each chunk of [`Self::additions`].
     fn adding(&self) -> impl Iterator<Item = Vec<Change>> {
         let sides = self.review.rows.sides();
-        let additions = self.coming.iter().copied().map(|row| {
-            let stays = sides.holder_named(row).is_some_and(|it| stays(sides, it));
-            match sides.new_member(row) {
-                Member { id, shares, .. } if stays => Change::SetShares { id, shares },
-                new => Change::Add(new),
+        self.packing.cut(self.coming.iter().map(|&row| match sides.new_member(row) {
+            Member { id, shares, .. } if sides.holder_named(row).is_some() => {
+                Change::SetShares { id, shares }
             }
-        });
-        let retire = |packed| Change::Retire { address: sides.unpack(packed) };
-        self.packing
-            .cut(additions)
-            .chain(self.packing.cut(self.retired.iter().copied().map(retire)))
+            new => Change::Add(new),
+        }))
     }
 
     fn cut(&self) -> &Cut {
@@ -205,8 +175,7 @@ impl ImportPlan {
     /// one then takes fewer calls.
     #[must_use]
     pub fn fitted(self, first_run: Units) -> Self {
-        let changes =
-            self.leaving.len() + self.restored.len() + self.coming.len() + self.retired.len();
+        let changes = self.leaving.len() + self.coming.len();
         match Packing::of_new(changes, first_run, self.is_fresh) {
             Packing::Small => self,
             packing => self.packed(packing),
@@ -256,10 +225,7 @@ impl ImportPlan {
 
     /// Refuses the plan of a whole sheet if any row may be someone else.
     pub(crate) fn check_people(&self, vouched: Vouched) -> Result<(), BadMembers> {
-        let mut doubts = people::doubts(&self.review.rows, vouched);
-        doubts
-            .next()
-            .map_or(Ok(()), |first| Err(BadMembers::Unsure { first, others: doubts.count() }))
+        BadMembers::unless_sure(people::doubts(&self.review.rows, vouched))
     }
 
     fn packed(self, packing: Packing) -> Self {
@@ -338,22 +304,17 @@ impl ImportPlan {
         RegisterAction::Import { revision: self.revision, root, chunks }
     }
 
-    /// The chunks left that remove members or restore addresses. They go first, since they free ids and addresses.
+    /// The chunks left that remove members. They go first.
     pub fn removals(&self) -> impl ExactSizeIterator<Item = Chunk> {
         let Cut { removals, indexes, tree } = self.cut();
         Chunks { changes: self.removing(), indexes: &indexes[..*removals], tree }
     }
 
-    /// The chunks left that add members, set their shares or retire addresses.
+    /// The chunks left that add members or set their shares.
     pub fn additions(&self) -> impl ExactSizeIterator<Item = Chunk> {
         let Cut { removals, indexes, tree } = self.cut();
         Chunks { changes: self.adding(), indexes: &indexes[*removals..], tree }
     }
-}
-
-/// Whether a holder keeps both their id and their address.
-fn stays(sides: &Sides, holder: u32) -> bool {
-    sides.row_named(holder).is_some_and(|row| sides.row_at(holder) == Some(row))
 }
 
 /// Chunks that are made as they are asked for.

@@ -81,6 +81,12 @@ impl Reader {
         self.treasury
     }
 
+    /// What the board has last said of an address. It fails as a view if the register is of a release
+    /// that took no stated changes.
+    pub async fn stated(&self, address: Address) -> Result<Option<crate::Stated>> {
+        view(&self.client, self.treasury.register, "stated", &address).await
+    }
+
     /// What the pots hold, unless the fund is of a release that had none.
     pub async fn pots(&self) -> Result<Option<crate::Pots>> {
         match view(&self.client, self.treasury.fund, "pots", &()).await {
@@ -140,7 +146,7 @@ impl Reader {
     }
 
     /// The pieces of a batch from `first` on, as far as they have been uploaded.
-    pub(crate) async fn pieces(&self, first: Digest, most: usize) -> Result<Vec<Piece>> {
+    pub async fn pieces(&self, first: Digest, most: usize) -> Result<Vec<Piece>> {
         let (mut all, mut next) = (Vec::<Piece>::new(), Some(first));
         while let Some(hash) = next.filter(|_| all.len() <= most) {
             let page: Vec<Piece> =

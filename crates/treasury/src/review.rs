@@ -21,7 +21,7 @@ pub enum RowChange {
     },
     /// A row that the sheet lacks.
     Removed(Member),
-    /// A member who stays, with other shares and either another address or a corrected id.
+    /// A member who stays, with other shares.
     #[allow(missing_docs, reason = "the names say it")]
     Changed { old: Member, new: Member },
 }
@@ -90,8 +90,6 @@ pub struct Review {
     pub after: Totals,
     /// Those that send the most shares' dividends elsewhere come first.
     pub rows: RowChanges,
-    /// The retired addresses that it brings back, each with the member who gave it up.
-    pub restored: Vec<Former>,
 }
 
 /// Why an import is more likely than most to be a mistake, and needs confirming.
@@ -100,19 +98,12 @@ pub struct Review {
 pub enum Large {
     #[error("it removes {removed} of the {of} members. Is the sheet whole?")]
     Removals { removed: u64, of: u64 },
-    #[error("it gives {renamed} of the {of} members other ids. Did a spreadsheet drop zeros?")]
-    Renamings { renamed: u64, of: u64 },
     #[error("it changes or removes {touched} of the {of} members")]
     Changes { touched: u64, of: u64 },
     #[error("it takes the total of shares from {before} to {after}")]
     Shares { before: u128, after: u128 },
     #[error("it removes {old:?} and adds {new:?} at another address. Is the id mistyped?")]
     LikeIds { old: String, new: String },
-    #[error(
-        "member {to:?} is moved to the address of member {from:?}. If ids were renumbered, import \
-         the removals first, and the new ids after that"
-    )]
-    PassedAddress { from: String, to: String },
 }
 
 impl Review {
@@ -124,29 +115,27 @@ impl Review {
     /// Why it needs confirming, if it does. The first load of an empty register never does.
     pub fn large(&self) -> Option<Large> {
         let (of, before, after) = (self.before.members, self.before.shares, self.after.shares);
-        let Difference { removed, renamed, changed, .. } = self.rows.counts();
-        let touched = removed + renamed + changed;
+        let Difference { removed, changed, .. } = self.rows.counts();
+        let touched = removed + changed;
         // In a small register, every ordinary change is a large part of it.
         let is_many = |some: u64| (some >= 10 && some * 10 > of) || (some >= 3 && some * 2 > of);
         let is_tenfold = before.max(after) / 10 >= before.min(after);
         let moves_a_tenth = before.abs_diff(after) > before / 10;
         if is_many(removed) || removed > 1_000 {
             Some(Large::Removals { removed, of })
-        } else if is_many(renamed) {
-            Some(Large::Renamings { renamed, of })
         } else if is_many(touched) {
             Some(Large::Changes { touched, of })
         } else if before > 0 && (is_tenfold || (of >= 100 && moves_a_tenth)) {
             Some(Large::Shares { before, after })
         } else {
-            self.passed_address().or_else(|| self.like_ids())
+            self.like_ids()
         }
     }
 
     /// An id in digits that goes, and one that comes which is the same number in a format, as `1207.0` is.
     pub(crate) fn rewritten_id(&self) -> Option<(&str, &str)> {
         let (sides, sheet) = (self.rows.sides(), self.rows.sides().sheet());
-        let pairs = self.rows.pairs().filter(|pair| !pair.keeps_id(sides));
+        let pairs = self.rows.pairs().filter(|pair| !matches!(pair, Pair::Changed { .. }));
         let value = |row| {
             let id = Some(sheet.id(row)).filter(|it| !number::is_digits(it))?;
             Some(number::parse(id, None).ok()?.value)
@@ -156,14 +145,6 @@ impl Review {
         let ids = pairs.filter_map(Pair::holder).map(|it| sides.old_id(it));
         ids.filter(|it| number::is_digits(it))
             .find_map(|old| Some((old, sheet.id(row_with(&Some(old.parse::<u64>().ok()?))?))))
-    }
-
-    fn passed_address(&self) -> Option<Large> {
-        let sides = self.rows.sides();
-        self.rows.moved_pairs().find_map(|(_, row)| {
-            let from = sides.old_id(sides.holder_at(row)?).into();
-            Some(Large::PassedAddress { from, to: sides.sheet().id(row).into() })
-        })
     }
 
     fn like_ids(&self) -> Option<Large> {

@@ -14,6 +14,7 @@ mod error;
 mod id;
 pub mod list;
 mod members;
+pub mod pairs;
 mod records;
 mod suspects;
 

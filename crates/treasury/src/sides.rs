@@ -17,7 +17,7 @@ use crate::{Former, Member, NEW_ACCOUNT, Roster, UNSTATED};
 
 /// An address in four bytes: a row that states it, or with one of the two marks, another.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct PackedAddress(u32);
+struct PackedAddress(u32);
 
 /// Marks the number of an account.
 const ACCOUNT: u32 = 1 << 31;
@@ -106,7 +106,7 @@ impl Sides {
         self.accounts[row as usize] = number;
     }
 
-    pub(crate) fn pack(&mut self, address: Address) -> PackedAddress {
+    fn pack(&mut self, address: Address) -> PackedAddress {
         let account = self.account_number(address).filter(|&it| it < ACCOUNT);
         let known = self.sheet.with_address(address).or(account.map(|it| ACCOUNT | it));
         PackedAddress(known.unwrap_or_else(|| {
@@ -115,7 +115,7 @@ impl Sides {
         }))
     }
 
-    pub(crate) fn unpack(&self, PackedAddress(packed): PackedAddress) -> Address {
+    fn unpack(&self, PackedAddress(packed): PackedAddress) -> Address {
         match packed {
             ..OTHER => self.sheet.address(packed),
             OTHER..ACCOUNT => self.other_addresses[(packed - OTHER) as usize],
@@ -148,7 +148,7 @@ impl Sides {
         &self.other_ids[bound(other)..bound(other + 1)]
     }
 
-    pub(crate) fn packed_old_address(&self, holder: u32) -> PackedAddress {
+    fn packed_old_address(&self, holder: u32) -> PackedAddress {
         self.holders[holder as usize].1
     }
 
@@ -222,11 +222,6 @@ impl Sides {
 
     fn row_keeping(&self, holder: u32) -> Option<u32> {
         self.row_named(holder).filter(|&row| self.keeps(row, self.old_address(holder)))
-    }
-
-    /// Whether anyone has ever left this address.
-    pub(crate) fn was_given_up(&self, address: Address) -> bool {
-        self.successors.contains_key(&address)
     }
 
     /// The holder who has an address that was given up.

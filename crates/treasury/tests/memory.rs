@@ -2,7 +2,7 @@
 
 use std::alloc::System;
 
-use marrowgate_treasury::{ImportPlan, Member, Register, Replaced};
+use marrowgate_treasury::{ImportPlan, Member, Register};
 use marrowgate_types::{Address, Units};
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 
@@ -22,8 +22,7 @@ fn a_plan_that_changes_every_row_holds_little_more_than_its_packed_sheet() {
     };
     let (register, sheet) = (Register { members: members(1), ..Register::default() }, members(2));
     let region = Region::new(ALLOCATOR);
-    let plan =
-        ImportPlan::between(&register, &sheet, Replaced::Refuse).unwrap().fitted(Units(2_000));
+    let plan = ImportPlan::between(&register, &sheet).unwrap().fitted(Units(2_000));
     assert_eq!(plan.additions().map(|it| it.changes.len()).sum::<usize>(), ROWS as usize);
     let held = region.change().bytes_allocated - region.change().bytes_deallocated;
     // The sheet takes about 72 of these, with its addresses.

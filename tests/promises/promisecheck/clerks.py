@@ -113,20 +113,24 @@ class Clerks:
         return await self.sender.from_any(ask)
 
     async def quarter(self) -> None:
-        """An import, with the rows in another order for each officer, and then a dividend."""
+        """Some new keys, an import with the rows in another order for each officer, and then a dividend."""
         rng, kept = self.rng, self.rng.sample(self.members, MEMBERS - 10)
         members = [replace(member, shares=member.shares + 1) for member in kept[:20]]
-        members += [replace(member, address=address(os.urandom(32))) for member in kept[20:25]]
+        rekeyed = [replace(member, address=address(os.urandom(32))) for member in kept[20:25]]
+        members += rekeyed
         members += [*kept[25:], *(self.newcomer() for _ in range(10))]
         self.addresses |= {member.address for member in members}
         first, second = (self.commands.sheet(f"clerk{n}", rng.sample(members, MEMBERS)) for n in range(2))
-        load = "import", "--yes", "--same-people", self.fund
+        rekey = "rekey", self.fund, *(word for member in rekeyed for word in (member.id, member.address))
+        await self.insist(*rekey, key=self.keys[0])
+        await self.crash_and_repeat(*rekey)
+        load = "import", "--yes", self.fund
         counts = *totals(it.shares for it in members), "--leaving", "10"
         await self.insist(*load, first, *counts, key=self.keys[0])
         await self.look()
         await self.crash_and_repeat(*load, second, *counts)
         self.client.add(rec.Imported(members))
-        # The last sheet holds addresses that this one has retired, so it must change nothing.
+        # The last sheet holds addresses that are retired now, so it must change nothing.
         counts = *totals(it.shares for it in self.members), "--leaving", "10"
         outdated, self.members = self.commands.sheet("outdated", self.members), members
         for key in self.keys:

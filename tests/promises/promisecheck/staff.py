@@ -52,9 +52,7 @@ class Staffed(Cooperative):
             self.last_day = day
             await self.sell_shares(takes_effect=False)
         member, stranger = self.rng.choice(list(self.shares)[CLAIMANTS:]), address(os.urandom(32))
-        sheet = self.file(f"member,address,shares\n{member},{stranger},\n")
-        options = "--changes", "--yes", "--same-people", *totals(self.shares.values())
-        await self.insist("import", self.fund, sheet, *options, key=self.registrar)
+        await self.insist("rekey", self.fund, member, stranger, key=self.registrar)
         for key in (self.clerk, self.keys[0], self.clerk):
             await self.insist("withdraw", self.fund, stranger, "1", "--id", stranger[-12:], key=key)
         await self.attempt([self.registrar], "withdraw", self.fund, stranger, "1", "--id", stranger[-12:])

@@ -16,6 +16,7 @@ import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { isMoving, isOver, useAttempts } from "../sent.ts";
 import { Answer, isOutdated, Outcome } from "./answer.tsx";
+import { Consequences } from "./consequences.tsx";
 import { EffectFact, type Effects, useEffects } from "./effects.tsx";
 import { RestOfImport } from "./loading.tsx";
 import { useOfficer } from "./officer.ts";
@@ -140,6 +141,8 @@ function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
   if (proposal.part === "fund" && record) {
     return <PaymentRows board={board} order={proposal.action.order} members={record.members} />;
   }
+  if ("Amend" in proposal.action)
+    return <Consequences board={board} changes={proposal.action.Amend} />;
   const hasRows =
     proposal.part === "register" && ("Batch" in proposal.action || "Import" in proposal.action);
   return hasRows ? <ChangedRows board={board} action={proposal.action} /> : null;

@@ -17,6 +17,7 @@ import { SETTLED, useLoad } from "../node.ts";
 import { AccountLink, Badge, Card, Coins, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { moneyColumns } from "../parts/statement.tsx";
 import { type Column, PagedTable, Pager, Table } from "../parts/table.tsx";
+import { Consequences } from "./consequences.tsx";
 import { change } from "./words.ts";
 
 const ROWS_PER_PAGE = 25;
@@ -273,14 +274,16 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
     const vacated = new Set(rows.filter(isMoved).map(({ before }) => before?.address));
     const isPartOfMove = (it: (typeof changes)[number]) =>
       "Retire" in it && vacated.has(it.Retire.address);
-    return { rows, others: changes.filter((it) => memberOf(it) === null && !isPartOfMove(it)) };
+    const needsWords = (it: (typeof changes)[number]) =>
+      "Correct" in it || (memberOf(it) === null && !isPartOfMove(it));
+    return { rows, changes, others: changes.filter(needsWords) };
   };
   return (
     <Card title="Rows" aside="new addresses first, and then the most shares">
       <Loaded from={useLoad(load, [], SETTLED)}>
         {(found) => {
           if (!found) return <p class="empty">Its own rows have not been published.</p>;
-          const { rows, others } = found;
+          const { rows, changes, others } = found;
           return (
             <>
               {others.length > 0 && (
@@ -288,6 +291,7 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
                   <Text>{others.map(change).join(" ")}</Text>
                 </Notice>
               )}
+              <Consequences board={board} changes={changes} />
               <p>
                 Joining: {count(rows.filter((row) => !row.before).length)}. Leaving:{" "}
                 {count(rows.filter((row) => !row.after).length)}. New addresses:{" "}

@@ -121,7 +121,18 @@ export function change(it: Change): string {
   if ("Add" in it)
     return `Add ${member} at ${it.Add.address}, with ${counted(it.Add.shares, "share")}.`;
   if ("SetShares" in it) return `Give ${member} ${counted(it.SetShares.shares, "share")} in all.`;
-  if ("Move" in it) return `Move ${member} to ${it.Move.address}.`;
+  if ("Move" in it)
+    return `Move ${member} to ${it.Move.address}, as the same person with a new key.`;
+  if ("Rename" in it)
+    return `Rename member ${quoted(it.Rename.id)} to ${quoted(it.Rename.new_id)}.`;
+  if ("Correct" in it)
+    return `Correct the address of ${member} to ${it.Correct.address}, as the present one was never theirs.`;
+  if ("Lose" in it)
+    return `State that ${it.Lose.address} is a lost key of member ${quoted(it.Lose.id)}.`;
+  if ("Readmit" in it) {
+    const { id, address, shares } = it.Readmit.member;
+    return `Readmit member number ${it.Readmit.number} as ${quoted(id)}, at ${address} with ${counted(shares, "share")}.`;
+  }
   if ("MoveBack" in it) return `Move ${member} BACK to ${it.MoveBack.address}, which is retired.`;
   if ("Retire" in it) return `Retire ${it.Retire.address}.`;
   if ("Restore" in it) return `Bring BACK ${it.Restore.address}, which is retired.`;

@@ -19,7 +19,7 @@ use std::process::Stdio;
 
 use marrowgate_client::Wait;
 use marrowgate_client::api::{Level, TxStatus};
-use marrowgate_treasury::{ImportPlan, Member, Reader, Register, Replaced};
+use marrowgate_treasury::{ImportPlan, Member, Reader, Register};
 use marrowgate_types::{Action, Address, Amount, Hash, Params, TxId, Units, encode};
 use serde_json::{Value, json};
 
@@ -212,16 +212,15 @@ fn a_treasurer_pays_a_dividend_once_and_exports_it_after_the_register_has_change
     members[1].shares = 9;
     (members[2].address, members[3].address) = (members[3].address, members[2].address);
     office.write_sheet(&members);
-    let update =
-        office.run("ann", &format!("treasury import {treasury} sheet.csv --same-people --yes"));
+    let import = format!("treasury import {treasury} sheet.csv --yes");
+    office.refuses("ann", &import, "a sheet changes none");
+    let rows = members[2..4].iter().map(|it| format!("{} {}", it.id, it.address));
+    office.run("ann", &format!("treasury correct {treasury} {}", Vec::from_iter(rows).join(" ")));
+    let update = office.run("ann", &import);
     assert_eq!(
         ["added", "changed", "removed", "members"].map(|name| &update[name]),
-        [0, 3, 500, 4_000]
+        [0, 1, 500, 4_000]
     );
-    let mut moved: Vec<_> = update["moved"].as_array().unwrap().iter().collect();
-    moved.sort_by_key(|it| it["member"].as_str());
-    let new = |n: usize| json!({ "member": members[n].id, "address": members[n].address });
-    assert_eq!(moved, [&new(2), &new(3)]);
     let (exported, totals) = office.text(&format!("treasury export {treasury} --id q1"));
     assert_eq!(exported, csv);
     let remainder = Amount(777_500_000) - paid;
@@ -406,7 +405,7 @@ fn an_older_sheet_cannot_undo_a_move_but_another_move_can() {
     let (office, mut members) = (Office::open(), members(4));
     let (treasury, lost, new) =
         (office.create(&members), members[2].address, office.address("member"));
-    let import = format!("treasury import {treasury} sheet.csv --same-people");
+    let import = format!("treasury import {treasury} sheet.csv");
     let move_to =
         |address| office.run("ann", &format!("treasury move {treasury} m00002 {address}"));
     move_to(new);
@@ -418,33 +417,57 @@ fn an_older_sheet_cannot_undo_a_move_but_another_move_can() {
 
     members[2].address = Address([9; 32]);
     office.write_sheet(&members);
-    assert_eq!(office.run("ann", &import)["changed"], 1);
+    office.refuses("ann", &import, "treasury rekey");
+    move_to(members[2].address);
     office.run("ann", &format!("treasury dividend {treasury} 10 --id q1"));
     assert_eq!([lost, members[2].address].map(|it| office.balance(it).0), [0, 3_000_000]);
 
     move_to(lost);
-    office.refuses("ann", &import, "line 4");
+    office.refuses("ann", &import, &format!("has the address {lost}"));
     members[2].address = lost;
     office.write_sheet(&members);
     assert_eq!(office.run("ann", &import)["decision"], "already_done");
 }
 
 #[test]
-fn an_older_sheet_cannot_undo_an_imports_change_of_address_unless_it_restores() {
-    let (office, older) = (Office::open(), members(4));
-    let (treasury, lost, mut newer) = (office.create(&older), older[2].address, older.clone());
-    let import = format!("treasury import {treasury} sheet.csv --same-people");
-    newer[2].address = Address([9; 32]);
-    office.write_sheet(&newer);
-    assert_eq!(office.run("ann", &import)["retired"], 1);
+fn each_change_of_an_id_or_an_address_has_its_command_and_a_rerun_changes_nothing() {
+    let (office, all) = (Office::open(), members(40));
+    let (treasury, [a, b]) = (office.create(&all), [all[0].address, all[1].address]);
+    let words = |verb: &str, more: &str| format!("treasury {verb} {treasury} {more}");
+    let number = |name: &str| office.run("ann", &words("statement", name))["number"].take();
+    let twice = |verb: &str, more: &str| {
+        let decisions = [0; 2].map(|_| office.run("ann", &words(verb, more))["decision"].take());
+        assert_eq!(decisions, ["done", "already_done"], "{verb} {more}");
+    };
+    for (gone, step) in
+        [("sheet.csv --restore", "--undo"), ("sheet.csv --same-people", "treasury rekey")]
+    {
+        office.refuses("ann", &words("import", gone), step);
+    }
+    office.refuses("ann", &words("bank assign", "00000000-1"), "treasury rekey --lost");
+    let (first, second, new) = (number("m00000"), number("m00001"), Address([9; 32]));
 
-    office.write_sheet(&older);
-    office.refuses("ann", &import, &format!("line 4: address {lost} was retired"));
-    office.run("ann", &format!("treasury dividend {treasury} 10 --id q1"));
-    assert_eq!(office.balance(lost), Amount::ZERO);
-    let undone = office.run("ann", &format!("{import} --restore"));
-    assert_eq!(["changed", "retired", "restored"].map(|name| &undone[name]), [1, 1, 1]);
-    assert_eq!(office.run("ann", &import)["decision"], "already_done");
+    office.refuses("ann", &words("rename", "m00000 m00001 m00001 m00000"), "by their address");
+    twice("rename", &format!("{a} m00001 {b} m00000"));
+    twice("correct", &format!("m00001 {b} m00000 {a}"));
+    assert_eq!(
+        [number("m00001"), number(&b.to_string()), number("m00000")],
+        [first.clone(), first.clone(), second]
+    );
+    twice("rekey", &format!("m00001 {new}"));
+    office.refuses("ann", &words("rekey", &format!("m00001 {b}")), "retired");
+    office.write("day.csv", "member,shares\nm00001,remove\n");
+    office.run("ann", &words("import", "day.csv --changes --yes"));
+    office.refuses("ann", &words("rekey", &format!("m00002 {new}")), "left");
+    twice("readmit", &format!("{new} --as back --shares 1"));
+    assert_eq!(number("back"), first);
+
+    let rows = String::from_iter(all[2..].iter().map(|it| format!("{0};N-{0}\r\n", it.id)));
+    office.write("ids.csv", &format!("\u{feff}Member;New\r\n{rows}"));
+    office.refuses("ann", &words("rename", "--file ids.csv --rows 37"), "has 38 rows");
+    let last = number("m00039");
+    twice("rename", "--file ids.csv --rows 38");
+    assert_eq!(number("N-m00039"), last);
 }
 
 #[test]
@@ -470,7 +493,7 @@ fn two_officers_approve_an_import_that_is_interrupted_and_then_a_withdrawal() {
     let import = format!("treasury import {treasury} sheet.csv");
     // The command makes so few changes at once. These calls load them in chunks, as it does for more.
     let register = Register { revision, members: members[..20].into(), former: Vec::new() };
-    let plan = ImportPlan::between(&register, &members, Replaced::Refuse).unwrap();
+    let plan = ImportPlan::between(&register, &members).unwrap();
     let begin = block_on(reader.bind(reader.treasury().begin_import(&plan))).unwrap();
     let (register, input) = (begin.contract, hex::encode(begin.input));
     for key in ["ann", "bob"] {

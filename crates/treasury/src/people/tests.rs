@@ -3,7 +3,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::narrowing::Narrowing;
-use crate::{Former, Member, Register, Replaced, Roster, RowChange};
+use crate::{Cause, Former, Member, Register, Roster, RowChange};
 
 const GUARDIAN: Address = Address([77; 32]);
 
@@ -46,10 +46,8 @@ fn each_row_is_taken_for_its_real_person_or_the_sheet_is_refused() {
         let register = Register { former, ..Register::default() };
         let mut narrowing = Narrowing::new(GUARDIAN, register, Roster::of(&sheet).unwrap().into());
         (1..5).for_each(|number| narrowing.add(&person(number)));
-        let plan = narrowing.plan(Replaced::Refuse).unwrap();
-        if plan.check_people(Vouched::default()).is_err() {
-            continue;
-        }
+        let plan = narrowing.plan().ok().filter(|it| it.check_people(Vouched::default()).is_ok());
+        let Some(plan) = plan else { continue };
         loaded += 1;
         for change in plan.review().rows.iter() {
             let (new, taken_for) = match change {

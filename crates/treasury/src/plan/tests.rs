@@ -37,6 +37,8 @@ fn draw(rng: &mut ChaCha8Rng, size: u32) -> (Register, Vec<Member>) {
     former.dedup_by_key(|it| it.address);
     let mut sheet = members.clone();
     sheet.extend((0..rng.random_range(0..=size / 2)).map(|_| member(rng)));
+    // A large sheet with such slips is always refused, so half have none.
+    let slips = rng.random_bool(0.5);
     let blanks = [0.0, 0.0, 0.5, 1.0][rng.random_range(0..4)];
     sheet.retain_mut(|row| {
         if rng.random_bool(blanks) {
@@ -44,9 +46,9 @@ fn draw(rng: &mut ChaCha8Rng, size: u32) -> (Register, Vec<Member>) {
         }
         match rng.random_range(0..calm) {
             0 => return false,
-            1 | 2 => row.id = id(rng),
-            3 => row.address = address(rng),
-            4 => row.address = NEW_ACCOUNT,
+            1 | 2 if slips => row.id = id(rng),
+            3 if slips => row.address = address(rng),
+            4 if slips => row.address = NEW_ACCOUNT,
             _ => {}
         }
         if rng.random_bool(0.3) {
@@ -54,6 +56,15 @@ fn draw(rng: &mut ChaCha8Rng, size: u32) -> (Register, Vec<Member>) {
         }
         true
     });
+    if !slips {
+        let mut known = HashMap::<_, _>::from_iter(former.iter().map(|it| (it.address, "")));
+        known.extend(members.iter().map(|it| (it.address, &*it.id)));
+        let present = HashMap::<_, _>::from_iter(members.iter().map(|it| (&it.id, it.address)));
+        sheet.retain(|row| {
+            known.get(&row.address).is_none_or(|it| *it == row.id)
+                && present.get(&row.id).is_none_or(|it| [*it, UNSTATED].contains(&row.address))
+        });
+    }
     sheet.shuffle(rng);
     (Register { revision: 3, members, former }, distinct(sheet))
 }
@@ -70,45 +81,27 @@ fn distinct(mut members: Vec<Member>) -> Vec<Member> {
 fn compare(seed: u64, size: u32) -> String {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let (register, sheet) = draw(rng, size);
-    let replaced = if rng.random() { Replaced::Restore } else { Replaced::Refuse };
     let first_run = Units(rng.random_range(300..3_000));
-    let plain =
-        plain::Plan::between(&register, &give_accounts(GUARDIAN, &register, &sheet, 1), replaced);
+    let plain = plain::Plan::between(&register, &give_accounts(GUARDIAN, &register, &sheet, 1));
     let bare = Register { members: Vec::new(), ..register.clone() };
     let mut narrowing = Narrowing::new(GUARDIAN, bare.clone(), Roster::of(&sheet).unwrap().into());
     register.members.iter().for_each(|it| narrowing.add(it));
-    let (plan, plain) = match (narrowing.plan(replaced), plain) {
-        (Ok(plan), Ok(plain)) => (plan.fitted(first_run), plain),
+    let (plan, plain) = match (narrowing.plan(), plain) {
+        (Ok(plan), Some(plain)) => (plan.fitted(first_run), plain),
         (plan, plain) => {
-            assert_eq!(plan.as_ref().err(), plain.as_ref().err(), "seed {seed}");
+            assert!(plan.is_err() && plain.is_none(), "seed {seed}");
             return format!("{:?}", plan.unwrap_err());
         }
     };
     let (review, expected) = (plan.review(), &plain.review);
     assert_eq!(Vec::from_iter(review.rows.iter()), expected.rows, "seed {seed}");
     assert_eq!(
-        (
-            plan.difference(),
-            plan.is_fresh,
-            review.before,
-            review.after,
-            &review.restored,
-            review.large()
-        ),
-        (
-            plain.difference,
-            plain.is_fresh,
-            expected.before,
-            expected.after,
-            &expected.restored,
-            expected.large()
-        ),
+        (plan.difference(), plan.is_fresh, review.before, review.after, review.large()),
+        (plain.difference, plain.is_fresh, expected.before, expected.after, expected.large()),
         "seed {seed}"
     );
     let rewritten = expected.rewritten_id().map(|(old, new)| (&**old, &**new));
     assert_eq!(review.rewritten_id(), rewritten, "seed {seed}");
-    let both = expected.rows.iter().filter_map(|it| it.before().cloned().zip(it.after().cloned()));
-    assert!(review.rows.moves().eq(both.filter(|it| it.0.address != it.1.address)), "seed {seed}");
 
     let packing =
         Packing::of_new(plain.changes.iter().map(Vec::len).sum(), first_run, plain.is_fresh);
@@ -129,14 +122,14 @@ fn compare(seed: u64, size: u32) -> String {
     let edits = Edits::decode(&published).unwrap();
     let mut replanning = Replanning::new(GUARDIAN, bare, &edits);
     register.members.iter().for_each(|it| replanning.add(it));
-    let seen = replanning.finish().unwrap().plan(Replaced::Restore).unwrap();
+    let seen = replanning.finish().unwrap().plan().unwrap();
     let seen = seen.within(expected.before).cut_as(&action, edits.first_runs);
     assert_eq!(seen.action(), action);
     assert_eq!(seen.action(), action, "seed {seed}");
     // Rows with the same id and weight follow the sheet, and an approver's is in the order of addresses.
     let mut sheet = give_accounts(GUARDIAN, &register, &sheet, 1).into_owned();
     sheet.sort_by_key(|it| it.address);
-    let rows = plain::Plan::between(&register, &sheet, Replaced::Restore).unwrap().review.rows;
+    let rows = plain::Plan::between(&register, &sheet).unwrap().review.rows;
     assert_eq!(Vec::from_iter(seen.review().rows.iter()), rows, "seed {seed}");
     assert_eq!(&Review { rows: review.rows.clone(), ..seen.review }, review, "seed {seed}");
     rewritten.map_or_else(|| format!("{:?}", review.large()), |_| "Rewritten".into())
@@ -154,7 +147,7 @@ fn a_packed_plan_and_its_approver_give_the_plain_plans_rows_chunks_and_refusals(
     let outcomes =
         sizes.into_iter().flat_map(|(seeds, size)| seeds.map(move |it| compare(it, size)));
     let seen = Vec::from_iter(BTreeSet::from_iter(outcomes.map(kind))).join(" ");
-    let all = "Changes LikeIds None PassedAddress Removals Renamings RepeatedAddress \
-               Retired Rewritten Shares";
+    let all = "Changes LikeIds None Removals RepeatedAddress \
+               Retired Rewritten Shares Unsure";
     assert_eq!(seen, all);
 }

@@ -7,7 +7,7 @@ use marrowgate_types::{Address, ParseAddressError};
 
 use super::{BadNumber, Flaw, Suspects, TableError};
 use crate::table::quoted;
-use crate::{BadName, Cause, Former, MAX_NOTE_BYTES};
+use crate::{BadName, Former, MAX_NOTE_BYTES};
 
 /// How many rows with one kind of mistake are spelt out, and how many stretches of further lines.
 pub(super) const ROWS_SHOWN: usize = 5;
@@ -133,7 +133,7 @@ pub enum Mistake {
     RepeatedAddress { address: Address, first_line: usize },
     #[error(
         "address {} was retired when member {:?} was moved away from it: write the new address, \
-         or {}", .0.address, .0.id, undoing(.0.cause)
+         or undo a mistake with `treasury correct`", .0.address, .0.id
     )]
     RetiredAddress(Former),
     #[error("shares {}: {}", quoted(.0), .1)]
@@ -205,11 +205,6 @@ pub enum Mistake {
     )]
     NotNew(String),
     #[error(
-        "{} is an earlier id of someone whom `treasury statement` shows: write their present id. For a \
-         joiner, write `new` as their address", quoted(.0)
-    )]
-    EarlierId(String),
-    #[error(
         "member {id:?} is at {address}, but the row has another address: correct the id or the address"
     )]
     OtherAddress { id: String, address: Address },
@@ -248,14 +243,6 @@ fn if_postal(cell: &str) -> &'static str {
     match super::members::resembles_address(cell) {
         true => "",
         false => ". If the column has postal addresses, leave it unread with --address-column=",
-    }
-}
-
-fn undoing(cause: Cause) -> &'static str {
-    if cause == Cause::Moved {
-        "undo a mistaken move with `treasury move`"
-    } else {
-        "undo a mistaken import with --restore"
     }
 }
 

@@ -11,8 +11,6 @@ use crate::register::Person;
 pub(crate) struct CashOut {
     pub(crate) person: Person,
     pub(crate) from: Address,
-    /// How many of the register's stints began before it.
-    pub(crate) stints: usize,
     pub(crate) amount: Amount,
     pub(crate) currency: &'static str,
     pub(crate) stage: CashOutStage,

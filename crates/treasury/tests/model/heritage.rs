@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_treasury::{
-    Ballot, Cause, Change, ImportPlan, Member, Payment, Replaced, Standing, StatementLine, Who,
+    Ballot, Cause, Change, ImportPlan, Member, Payment, Standing, StatementLine, Who,
 };
 use marrowgate_types::{Address, Amount, Call, Rules, Units};
 use rand::seq::IteratorRandom;
@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::chain::{ANN, Chain, half_load, member, released, yes_or_no};
+use crate::chain::{ANN, Chain, Import, correct, half_load, member, released, rename, yes_or_no};
 use crate::register::{Person, Register};
 
 const IDS: u8 = 5;
@@ -109,7 +109,28 @@ impl Story {
             }
             _ => return,
         }
-        self.load(&sheet);
+        if self.register.is_earlier_release { self.load(&sheet) } else { self.state(&sheet) }
+    }
+
+    /// The same under the present release, in which the board states each change of an id or an address.
+    fn state(&mut self, sheet: &[Member]) {
+        let rows = self
+            .register
+            .members
+            .values()
+            .zip(sheet)
+            .filter(|_| sheet.len() == self.register.members.len());
+        let change = |(old, new): (&Member, &Member)| match old.id == new.id {
+            true => correct(&old.id, new.address),
+            false => rename(&old.id, &new.id),
+        };
+        let changes = Vec::from_iter(rows.filter(|(old, new)| old != new).map(change));
+        if changes.is_empty() {
+            return self.load(sheet);
+        }
+        self.log.push(format!("{changes:?}"));
+        self.chain.amend(&changes);
+        assert!(self.register.restate(&changes));
     }
 
     /// Takes a member out, and leaves the register half loaded, perhaps until the next release.
@@ -132,9 +153,12 @@ impl Story {
         for left in read.former.iter_mut().filter(|it| is_first && it.cause == Cause::Left) {
             left.cause = Cause::Removed;
         }
-        let Ok(plan) = ImportPlan::between(&read, sheet, Replaced::Refuse) else { return };
-        let chunks = plan.removals().chain(plan.additions());
-        let changes = chunks.flat_map(|chunk| chunk.changes).map(|change| match change {
+        let import = match self.register.is_earlier_release {
+            true => Import::released(&read, sheet, false),
+            false => ImportPlan::between(&read, sheet).ok().map(|it| Import::of(&it)),
+        };
+        let Some(import) = import else { return };
+        let changes = import.changes().cloned().map(|change| match change {
             Change::Leave { id } if is_first => Change::Remove { id },
             change => change,
         });
@@ -150,6 +174,7 @@ impl Story {
         self.chain.sandbox.go_on_under(rules);
         self.chain.sandbox.block();
         self.register.end_release();
+        self.register.is_earlier_release = rules != Rules::CURRENT;
     }
 
     /// The row of `member` in each roll, unless it is unknown. The ballot must show it as the dividend

@@ -391,20 +391,18 @@ impl Model {
                 require(fits, Rule::OnlyAsOffered)?;
                 let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
                 let (from, stage) = (at.sender, CashOutStage::Asked);
-                let stints = self.register.stint_count();
-                let asked = CashOut { person, from, stints, amount, currency, stage };
+                let asked = CashOut { person, from, amount, currency, stage };
                 self.fund.cash_outs.all.push(asked);
                 Ok((Verdict::Done, Rule::MembersCashOut))
             }
             &Request::CancelCashOut(number) => {
-                let cash_out @ CashOut { stage, .. } =
+                let CashOut { stage, from, .. } =
                     self.fund.cash_outs.get(number).ok_or(Rule::MembersCashOut)?;
-                may_propose.or(require(
-                    self.register.refund_address(cash_out) == Some(at.sender),
-                    Rule::OnlyOfficers,
-                ))?;
+                let is_payer = at.sender == from && !self.register.retired.contains_key(&from);
+                let to = if is_payer { Some(from) } else { self.refund_address(number) };
+                may_propose.or(require(to == Some(at.sender), Rule::OnlyOfficers))?;
                 require(stage == CashOutStage::Asked, Rule::CreditedOnce)?;
-                self.credit(number, CashOutStage::Cancelled)?;
+                self.credit(number, to, CashOutStage::Cancelled)?;
                 Ok((Verdict::Done, Rule::CancelledBeforeItsRun))
             }
             &Request::CloseRun { first, last } => {
@@ -457,6 +455,9 @@ impl Model {
         require(!is_outdated, Rule::LapsesWithOffer)?;
         let is_overtaken = match act {
             Act::Move { id, .. } if !then.is_old => self.changed.get(id) > Some(&then.revision),
+            Act::Restate(changes) => changes
+                .iter()
+                .any(|it| self.changed.get(it.member().unwrap()) > Some(&then.revision)),
             Act::Pay(_) | Act::Open { .. } | Act::Batch { .. } if !then.is_old => false,
             Act::MoveShares(it) => {
                 [&it.from, &it.to].iter().any(|&id| self.changed.get(id) > Some(&then.revision))
@@ -662,9 +663,11 @@ impl Model {
                 let has_name = |(made, _): &(Act, u64)| matches!(made, Act::MoveShares(it) if it.id == transfer.id);
                 require(!self.made.iter().any(has_name), Rule::SharesMoveOnce)
             }
-            Act::Move { .. } | Act::SetOfficers(_) | Act::Appoint { .. } | Act::Offer { .. } => {
-                Ok(())
-            }
+            Act::Restate(_)
+            | Act::Move { .. }
+            | Act::SetOfficers(_)
+            | Act::Appoint { .. }
+            | Act::Offer { .. } => Ok(()),
         }
     }
 
@@ -695,7 +698,9 @@ impl Model {
                     self.fund.cash_outs.all[it as usize - 1].stage = CashOutStage::Returned
                 });
                 self.fund.can_spend(order.amount)?;
-                numbers.iter().try_for_each(|&it| self.credit(it, CashOutStage::Returned))?;
+                numbers.iter().try_for_each(|&it| {
+                    self.credit(it, self.refund_address(it), CashOutStage::Returned)
+                })?;
                 self.fund.paid.insert(order.id.clone(), order.clone());
             }
             Act::Withdraw { id } => {
@@ -731,6 +736,19 @@ impl Model {
                 }
                 self.revision += 1;
             }
+            Act::Restate(changes) => {
+                require(!self.is_half_loaded, Rule::HalfLoaded)?;
+                let before = self.register.members.clone();
+                require(self.register.restate(changes), Rule::AddressIsFree)?;
+                for (old, new) in
+                    before.into_values().zip(self.register.members.clone().into_values())
+                {
+                    if old != new {
+                        [old.id, new.id].iter().for_each(|id| self.note_change(id));
+                    }
+                }
+                self.revision += 1;
+            }
             Act::Import { .. } => {
                 (self.is_half_loaded, self.revision) = (true, self.revision + 1);
             }
@@ -757,11 +775,21 @@ impl Model {
         Ok(())
     }
 
-    fn credit(&mut self, number: u64, stage: CashOutStage) -> Result<(), Rule> {
+    fn refund_address(&self, number: u64) -> Option<Address> {
+        let heir = self.register.heir(self.fund.cash_outs.get(number)?.from)?;
+        Some(self.register.address_of(heir))
+    }
+
+    fn credit(
+        &mut self,
+        number: u64,
+        to: Option<Address>,
+        stage: CashOutStage,
+    ) -> Result<(), Rule> {
         require(!self.is_half_loaded, Rule::HalfLoaded)?;
         let cash_out = &mut self.fund.cash_outs.all[number as usize - 1];
         cash_out.stage = stage;
-        let to = self.register.refund_address(*cash_out).ok_or(Rule::RefundIsCertain)?;
+        let to = to.ok_or(Rule::RefundIsCertain)?;
         *self.fund.credits.entry(to).or_default() += cash_out.amount;
         Ok(())
     }

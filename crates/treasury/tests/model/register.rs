@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_treasury::{Member, Replaced};
+use marrowgate_treasury::{Change, Member};
 use marrowgate_types::Address;
-
-use crate::cash_outs::CashOut;
 
 /// Who someone is, whatever their id and address become.
 pub(crate) type Person = usize;
@@ -23,8 +21,10 @@ pub(crate) struct Register {
     pub(crate) leavers: BTreeMap<Person, Member>,
     /// Who has each address, or last had it.
     holders: BTreeMap<Address, Person>,
-    /// Everyone who has got an address since the upgrade, or had it then, in order.
-    stints: Vec<(Address, Person)>,
+    /// Each lost key's owner and successor, since the upgrade.
+    successors: BTreeMap<Address, (Person, Address)>,
+    /// The leaver from whom a correction has taken each address.
+    displaced: BTreeMap<Address, Person>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
     /// Everyone who has left, in order.
@@ -65,48 +65,62 @@ impl Register {
         self.members.get(&person).unwrap_or_else(|| &self.leavers[&person]).address
     }
 
-    pub(crate) fn stint_count(&self) -> usize {
-        self.stints.len()
+    /// Who gets back the coins that `from` has paid, unless they wait. Whether that is the right person is
+    /// tested in [`crate::refunds`], whose stories know who has each key.
+    pub(crate) fn heir(&self, from: Address) -> Option<Person> {
+        let Some(&(person, next)) = self.successors.get(&from) else { return self.owner_of(from) };
+        let is_theirs = self.successors.get(&next).is_none_or(|it| it.0 == person);
+        self.heir(next).filter(|&it| is_theirs && it == person)
     }
 
-    /// Where the coins of a cash-out go back to, unless it may be another's than its member's. Which person
-    /// is right is tested in [`crate::refunds`], whose stories know who has each key.
-    pub(crate) fn refund_address(
-        &self,
-        CashOut { person, from, stints, .. }: CashOut,
-    ) -> Option<Address> {
-        let present = self.address_of(person);
-        let has_it = self.owner_of(from) == Some(person);
-        let since = if has_it { stints } else { 0 };
-        let was_anothers = self.stints[since..].iter().any(|it| it.0 == from && it.1 != person);
-        let was_left = self.stints.iter().enumerate().any(|(at, &(key, mover))| {
-            key == present && self.stints[at..].iter().any(|it| it.1 == mover && it.0 != key)
-        });
-        let later_keys = self.stints.iter().rev().filter(|it| it.1 == person).map(|it| it.0);
-        let has_moved_on = later_keys.take_while(|it| *it != from).any(|it| it != present);
-        (!was_anothers && (has_it || !(was_left || has_moved_on))).then_some(present)
-    }
-
-    /// Gives `from` back to the leaver who had it before `person`, if that one has gone back to `to`.
-    fn give_back(&mut self, person: Person, from: Address, to: Address) {
-        let first = self.stints.iter().find(|it| it.1 == person && [from, to].contains(&it.0));
-        let before = self.stints.iter().rfind(|it| it.0 == from && it.1 != person);
-        if let (Some(&(first, _)), Some(&(_, leaver))) = (first, before)
-            && first == to
-            && !self.is_earlier_release
-            && self.leavers.get(&leaver).is_some_and(|it| it.address == from)
-        {
-            self.retired.remove(&from);
-            self.holders.insert(from, leaver);
-            self.givers.insert(from, leaver);
-            self.stints.push((from, leaver));
+    /// Whether the changes were made. They all are, or none.
+    pub(crate) fn restate(&mut self, changes: &[Change]) -> bool {
+        let (mut next, mut rows) = (self.clone(), Vec::new());
+        for change in changes {
+            let (Change::Rename { id, .. } | Change::Correct { id, .. }) = change else {
+                unreachable!()
+            };
+            let Some(person) = self.with_id(id) else { return false };
+            let old = next.members.remove(&person).unwrap();
+            next.givers.insert(old.address, person);
+            let displaced = next.displaced.remove(&old.address);
+            rows.push(match change.clone() {
+                Change::Rename { new_id, .. } => {
+                    next.last_with_id.insert(id.clone(), person);
+                    (person, Member { id: new_id, ..old })
+                }
+                Change::Correct { address, .. } => {
+                    if let Some(leaver) = displaced.filter(|it| self.leavers.contains_key(it)) {
+                        next.holders.insert(old.address, leaver);
+                        next.givers.insert(old.address, leaver);
+                    }
+                    (person, Member { address, ..old })
+                }
+                _ => unreachable!(),
+            });
         }
+        for (person, row) in rows {
+            if next.members.values().any(|it| it.id == row.id || it.address == row.address) {
+                return false;
+            }
+            next.displaced.extend(next.owner_of(row.address).map(|it| (row.address, it)));
+            next.retired.remove(&row.address);
+            next.successors.remove(&row.address);
+            next.seat(person, row);
+        }
+        *self = next;
+        true
     }
 
-    /// Earlier releases recorded no moves.
-    pub(crate) fn forget_stints(&mut self) {
-        let owned = self.holders.keys().filter_map(|&key| Some((key, self.owner_of(key)?)));
-        self.stints = owned.collect();
+    /// Whether the present release refuses a sheet, since it changes an id or an address.
+    pub(crate) fn is_restated_by(&self, sheet: &[Member]) -> bool {
+        sheet.iter().any(|row| {
+            let (named, owner) = (self.with_id(&row.id), self.owner_of(row.address));
+            let is_back =
+                owner.and_then(|it| self.leavers.get(&it)).is_some_and(|it| it.id == row.id);
+            self.retired.contains_key(&row.address)
+                || (named != owner && !(named.is_none() && is_back))
+        })
     }
 
     /// The leavers whom a list can name: nobody has had their id or their address since.
@@ -153,6 +167,7 @@ impl Register {
     /// Takes a member out and puts them back, as an import does that is abandoned.
     pub(crate) fn pass_through(&mut self, id: &str) {
         let person = self.with_id(id).unwrap();
+        self.displaced.remove(&self.members[&person].address);
         self.givers.insert(self.members[&person].address, person);
     }
 
@@ -185,7 +200,8 @@ impl Register {
         let is_taken = self.members.values().any(|member| member.address == to);
         let is_barred =
             self.retired.contains_key(&to) && !(goes_back && self.holders[&to] == person);
-        if from != to && !is_taken && !is_barred {
+        let is_refused = !self.is_earlier_release && (goes_back || self.owner_of(to).is_some());
+        if from != to && !is_taken && !is_barred && !is_refused {
             self.force_move(id, to);
         }
         self.members[&person].address == to
@@ -200,15 +216,16 @@ impl Register {
             self.brought_back.extend(goes_back.then_some(to));
             self.retired.insert(from, Retired::ByMove);
             self.givers.insert(from, person);
-            self.give_back(person, from, to);
+            self.displaced.remove(&from);
+            self.successors.extend((!self.is_earlier_release).then_some((from, (person, to))));
             self.seat(person, Member { address: to, ..self.members[&person].clone() });
         }
     }
 
-    pub(crate) fn refuses(&self, sheet: &[Member], replaced: Replaced) -> bool {
+    pub(crate) fn refuses(&self, sheet: &[Member], restores: bool) -> bool {
         sheet.iter().any(|row| match self.retired.get(&row.address) {
-            Some(how) => *how == Retired::ByMove || replaced == Replaced::Refuse,
-            None => self.is_lost_key(row) && replaced == Replaced::Refuse,
+            Some(how) => *how == Retired::ByMove || !restores,
+            None => self.is_lost_key(row) && !restores,
         })
     }
 
@@ -226,10 +243,10 @@ impl Register {
             known.remove(&id);
         }
         let staying: BTreeSet<_> = sheet.iter().filter_map(|row| known.get(&row.id)).collect();
-        let mut moves = Vec::new();
         for (person, old) in std::mem::take(&mut self.members) {
             if listed.get(&old.address) != Some(&&old.id) {
                 self.givers.insert(old.address, person);
+                self.displaced.remove(&old.address);
                 self.doubted
                     .extend((self.is_first_release && staying.contains(&person)).then_some(person));
             }
@@ -239,8 +256,6 @@ impl Register {
                 self.exits.push(person);
             } else if !listed.contains_key(&old.address) {
                 self.retired.insert(old.address, Retired::ByImport);
-                let row = sheet.iter().find(|row| row.id == old.id).unwrap();
-                moves.push((person, old.address, row.address));
             }
         }
         for (address, person) in self.givers.iter().filter(|_| self.is_first_release) {
@@ -268,7 +283,6 @@ impl Register {
             self.brought_back.extend(self.retired.remove(&row.address).map(|_| row.address));
             self.seat(person, row.clone());
         }
-        moves.into_iter().for_each(|(person, from, to)| self.give_back(person, from, to));
     }
 
     /// The ids that pass to other members, on the chain that `first` begins if its id is new.
@@ -299,7 +313,6 @@ impl Register {
         self.leavers.remove(&person);
         self.ids.insert((person, row.id.clone()));
         self.holders.insert(row.address, person);
-        self.stints.push((row.address, person));
         self.members.insert(person, row);
     }
 }

@@ -6,15 +6,14 @@ mod year;
 
 use marrowgate_treasury::{
     BallotRules, Basis, BatchPlan, Cause, Change, ImportPlan, ListPlan, ListRow, Listed, Member,
-    Officers, Order, Part, Payee, PaymentKind, Quota, RegisterAction, Replaced, Role,
-    ShareTransfer, Terms,
+    Officers, Order, Part, Payee, PaymentKind, Quota, RegisterAction, Role, ShareTransfer, Terms,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, Units, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::chain::yes_or_no;
+use crate::chain::{Import, correct, rename, yes_or_no};
 use crate::model::Rows;
 use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
 use crate::world::{BYSTANDERS, Checked, Contracts, KEYS, SLOT_MS, STAFF, World, key};
@@ -26,7 +25,8 @@ const IDS: u8 = 7;
 type Step = fn(&mut Story) -> Checked;
 
 /// Each kind of step, and how often it is taken.
-const STEPS: [(Step, usize); 15] = [
+const STEPS: [(Step, usize); 16] = [
+    (Story::restate, 4),
     (Story::import, 4),
     (Story::relocate, 3),
     (Story::pay, 4),
@@ -51,7 +51,7 @@ pub(crate) struct Story {
     steps: Vec<Step>,
     /// Everything that an officer has asked for, with its call of `propose`.
     acts: Vec<(Act, Call)>,
-    imports: Vec<(Act, ImportPlan, Vec<Member>)>,
+    imports: Vec<(Act, Import, Vec<Member>)>,
     /// Calls that were signed, and have not reached a node yet.
     in_the_post: Vec<(Address, Call, Request)>,
 }
@@ -204,6 +204,16 @@ impl Story {
     }
 
     fn approve(&mut self, officer: Address, act: &Act, propose: &Call) -> Checked {
+        let register = &self.world.model.register;
+        let is_outdated = |(known, plan, sheet): &(Act, Import, Vec<Member>)| {
+            known == act
+                && (register.is_restated_by(&sheet[BYSTANDERS..])
+                    || !plan.changes().all(Change::is_of_a_sheet))
+        };
+        // The present commands do not approve an earlier release's import that moves or renames anyone.
+        if !register.is_earlier_release && self.imports.iter().any(is_outdated) {
+            return Ok(());
+        }
         let (treasury, part) = (self.world.chain.treasury, act.part());
         let proposal = self.world.proposal_of(act).filter(|_| self.chance(0.5));
         let call = proposal.map_or(propose.clone(), |id| treasury.approve(part, id, ROOM));
@@ -430,40 +440,70 @@ impl Story {
         for _ in 0..self.rng.random_range(1..4) {
             self.edit(&mut rows);
         }
-        let replaced = if self.chance(0.25) { Replaced::Restore } else { Replaced::Refuse };
+        let restores = self.chance(0.25);
         let register = &self.world.model.register;
         let bystanders = register.members.values().take(BYSTANDERS).cloned();
         let sheet: Vec<_> = bystanders.chain(rows.clone()).collect();
-        let mut read = self.world.chain.register();
-        // A view already runs the present module, and the first release's knew no leaving.
-        for left in read.former.iter_mut().filter(|it| it.cause == Cause::Left && !self.is_later())
-        {
-            left.cause = Cause::Removed;
+        let is_refused = match register.is_earlier_release {
+            true => register.refuses(&rows, restores),
+            false => register.is_restated_by(&rows),
+        };
+        let is_in_doubt = self.world.may_misjudge(&rows);
+        self.world.log.push(format!("a sheet that restores ({restores}) has {rows:?}"));
+        let plan = self.plan(&sheet, restores);
+        if plan.is_none() != is_refused && is_in_doubt {
+            return Ok(());
         }
-        let plan = ImportPlan::between(&read, &sheet, replaced);
-        self.world.log.push(format!("a sheet with {replaced:?} has {rows:?}"));
-        let refusal = plan.as_ref().err().map(ToString::to_string);
-        if refusal.is_some() != register.refuses(&rows, replaced) {
-            return Err(self
-                .world
-                .fault(Rule::AddressIsFree, format_args!("the plan: {refusal:?}")));
-        }
-        let Some(plan) = plan.ok().filter(|plan| !plan.review().rows.is_empty()) else {
+        self.world.expect(Rule::AddressIsFree, plan.is_none(), is_refused)?;
+        let Some(plan) = plan.filter(|plan| plan.changes().any(Change::is_of_a_sheet)) else {
             return Ok(());
         };
-        // The first release cannot load a corrected id as it is planned today.
-        let leaves = |change: &Change| matches!(change, Change::Leave { .. });
-        if !self.is_later() && plan.removals().any(|chunk| chunk.changes.iter().any(leaves)) {
+        // The first release cannot load a corrected id as later ones planned it.
+        if !self.is_later() && plan.changes().any(|it| matches!(it, Change::Leave { .. })) {
             return Ok(());
         }
         let (act, call) = self.note_import(plan, sheet);
         self.propose(act, call)
     }
 
-    fn note_import(&mut self, plan: ImportPlan, sheet: Vec<Member>) -> (Act, Call) {
+    /// As the release that runs plans it.
+    fn plan(&self, sheet: &[Member], restores: bool) -> Option<Import> {
+        let mut read = self.world.chain.register();
+        if !self.world.model.register.is_earlier_release {
+            return ImportPlan::between(&read, sheet).ok().map(|it| Import::of(&it));
+        }
+        // A view already runs a later module. The first release's knew no leaving.
+        for left in read.former.iter_mut().filter(|it| it.cause == Cause::Left && !self.is_later())
+        {
+            left.cause = Cause::Removed;
+        }
+        Import::released(&read, sheet, restores)
+    }
+
+    /// The board renames members or corrects their addresses, and now and then two trade them.
+    fn restate(&mut self) -> Checked {
+        let mut rows = self.rows();
+        rows.shuffle(&mut self.rng);
+        let ([one, other, ..], false) = (&rows[..], self.world.model.register.is_earlier_release)
+        else {
+            return Ok(());
+        };
+        let (id, address) = (format!("m{}", self.rng.random_range(0..IDS)), self.key());
+        let changes = match self.rng.random_range(0..6) {
+            0 | 1 if id != one.id => vec![rename(&one.id, &id)],
+            2 => vec![rename(&one.id, &other.id), rename(&other.id, &one.id)],
+            3 => vec![correct(&one.id, other.address), correct(&other.id, one.address)],
+            _ if address != one.address => vec![correct(&one.id, address)],
+            _ => return Ok(()),
+        };
+        let call = self.world.chain.treasury.amend(&changes);
+        self.propose(Act::Restate(changes), call)
+    }
+
+    fn note_import(&mut self, plan: Import, sheet: Vec<Member>) -> (Act, Call) {
         let revision = self.world.model.seen(Part::Register).revision;
-        let act = Act::Import { plan: Hash::of(&encode(&plan.action())), revision };
-        let call = self.world.chain.treasury.begin_import(&plan);
+        let act = Act::Import { plan: Hash::of(&encode(&plan.action)), revision };
+        let call = plan.begin(self.world.chain.treasury);
         self.imports.push((act.clone(), plan, sheet));
         (act, call)
     }
@@ -488,15 +528,15 @@ impl Story {
     }
 
     /// Loads in the block of the last approval, or with the register half loaded for a while.
-    fn load(&mut self, officer: Address, plan: &ImportPlan, sheet: &[Member]) -> Checked {
-        let mut chunks: Vec<_> = self.world.chain.treasury.chunks(plan).collect();
+    fn load(&mut self, officer: Address, plan: &Import, sheet: &[Member]) -> Checked {
+        let mut chunks = plan.chunks(self.world.chain.treasury);
         let is_vote =
             |request: &Request| matches!(request, Request::Vote { .. } | Request::CashOut(..));
         // The docs leave open whom a key stands for while its row is on its way.
         let no_vote_waits = !self.world.open.values().any(|open| is_vote(&open.request));
         // The removals must leave a chunk, or they would finish the import.
-        let can_stop =
-            plan.difference().restored == 0 && (1..chunks.len()).contains(&plan.removals().len());
+        let restores = plan.changes().any(|it| matches!(it, Change::Restore { .. }));
+        let can_stop = !restores && (1..chunks.len()).contains(&plan.removals.len());
         if no_vote_waits && can_stop && self.is_later() && self.chance(0.2) {
             return self.abandon(officer, plan);
         } else if no_vote_waits && self.chance(0.3) {
@@ -517,10 +557,10 @@ impl Story {
     }
 
     /// Loads the removals, and then the board imports the members as they were.
-    fn abandon(&mut self, officer: Address, plan: &ImportPlan) -> Checked {
+    fn abandon(&mut self, officer: Address, plan: &Import) -> Checked {
         let treasury = self.world.chain.treasury;
-        for chunk in plan.removals() {
-            self.world.chain.send(officer, treasury.load(&chunk));
+        for chunk in &plan.removals {
+            self.world.chain.send(officer, treasury.load(chunk));
             for change in &chunk.changes {
                 let (Change::Remove { id } | Change::Leave { id }) = change else { unreachable!() };
                 self.world.model.register.pass_through(id);
@@ -530,7 +570,7 @@ impl Story {
         self.world.block()?;
         self.world.log.push("the import is abandoned".into());
         let sheet: Vec<_> = self.world.model.register.members.values().cloned().collect();
-        let (act, call) = self.note_import(self.world.chain.plan(&sheet), sheet);
+        let (act, call) = self.note_import(self.plan(&sheet, true).unwrap(), sheet);
         let Officers { addresses, threshold } = self.world.model.officers.clone();
         addresses[..threshold.into()].iter().try_for_each(|&it| self.approve(it, &act, &call))
     }

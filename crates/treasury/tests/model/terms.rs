@@ -43,6 +43,8 @@ pub(crate) enum Act {
         shares: Vec<(String, u64)>,
         revision: u64,
     },
+    /// Renamings and corrections, in one amendment.
+    Restate(Vec<marrowgate_treasury::Change>),
     MoveShares(ShareTransfer),
     Appoint {
         address: Address,

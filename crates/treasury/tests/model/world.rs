@@ -159,7 +159,7 @@ impl World {
         let (open, proposals, reached, log) = Default::default();
         let mut model = Model::new(ANN, &sheet);
         model.register.is_first_release = contracts == Contracts::Old(Rules::FIRST);
-        model.register.is_earlier_release = contracts != Contracts::Current;
+        model.register.is_earlier_release = contracts != Contracts::Current || is_fourth;
         match contracts {
             Contracts::Current => model.upgraded_ms = 0,
             Contracts::Old(rules) => chain.sandbox.go_on_under(rules),
@@ -223,7 +223,6 @@ impl World {
         let coming = judged.flat_map(|it| [&mut it.before, &mut it.after]);
         for model in coming.chain([&mut self.model]) {
             model.end_release(ended);
-            model.register.forget_stints();
             model.register.is_earlier_release = rules != Rules::CURRENT;
             model.upgraded_ms = last_ms;
         }
@@ -300,12 +299,6 @@ impl World {
             (Request::Approve { act: act.clone(), seen, joins: false }, self.next_ms() - SLOT_MS);
         let at = Moment { held_ms: now_ms, now_ms, ..self.next_moment(officer) };
         let result = self.chain.sandbox.state().simulate(officer, &call).unwrap().result;
-        // The model has forgotten who had each key before the upgrade.
-        if self.is_upgraded()
-            && result.as_ref().is_err_and(|it| it.to_string().contains("in doubt whose"))
-        {
-            return Ok(());
-        }
         let output = result.unwrap_or_default();
         let found = match borsh::BorshDeserialize::deserialize(&mut &output[..]) {
             Ok(Decision::Pending { approvals, .. }) => Verdict::Pending(approvals.into()),
@@ -414,10 +407,6 @@ impl World {
                 Verdict::Nothing,
                 _,
             ) => self.handed_on.is_some() && why.contains("a retired address of member"),
-            // The model has forgotten who had each key before the upgrade.
-            (_, Verdict::Nothing, Verdict::Done) if why.contains("in doubt whose cash-out") => {
-                self.is_upgraded()
-            }
             (Request::Vote { .. }, Verdict::Nothing, _) if why.contains("unknown") => {
                 has_waited || self.handed_on.is_some()
             }
@@ -514,6 +503,14 @@ impl World {
             && self.model.register.leavers.contains_key(&person)
     }
 
+    /// Whether a sheet has an address of which the first release recorded too little to tell a leaver's.
+    pub(crate) fn may_misjudge(&self, rows: &[Member]) -> bool {
+        let register = &self.model.register;
+        let is_old_leavers =
+            |it: &Member| register.owner_of(it.address).is_some_and(|it| self.may_lose_leaver(it));
+        !register.is_earlier_release && rows.iter().any(is_old_leavers)
+    }
+
     /// Whether another gave up `person`'s id under an earlier release, which did not always record that.
     pub(crate) fn may_forget_holder(&self, person: Person, id: &str) -> bool {
         self.inherited.was_anothers(person, id)
@@ -571,8 +568,7 @@ impl World {
             let holder = id.and_then(|id| register.with_id(&id));
             let member = Some(right.person).filter(|&it| register.is_only(it, &found.member));
             let may_be_doubted = self.is_upgraded() && register.owner_of(right.from) != member;
-            let is_certain = register.refund_address(*right).is_some()
-                || register.owner_of(right.from) == member;
+            let is_certain = register.heir(right.from) == member;
             let member = member.filter(|_| is_certain && (holder.is_some() || !may_be_doubted));
             self.expect(
                 Rule::CreditedOnce,

@@ -1,14 +1,14 @@
 //! What cash-outs cost, and whose they are. The model covers their stages.
 
 use marrowgate_treasury::{
-    CashOut, CashOutTerms, Change, Decision, MAX_RETURNS, Member, Order, Payment, PaymentKind,
-    RegisterAction, Summary, Traced, returns_order,
+    CashOut, CashOutTerms, Change, HAS_NO_OWNER, MAX_RETURNS, Member, Order, Payment, PaymentKind,
+    RegisterAction, Summary, Traced, Who, returns_order,
 };
 use marrowgate_types::{Address, Amount, Call, Hash};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
-use crate::fifth_rules::of_release_4;
+use crate::fifth_rules::{of_release_4, of_release_5};
 
 fn offering(chain: &Chain, currency: &str, after: u32) -> Call {
     let terms =
@@ -48,11 +48,12 @@ fn no_members_call_locks_the_fund_and_the_most_returns_fit_their_units() {
     let order = returns_order("back", &returned);
     let id = chain.send(ANN, chain.paying(&Order { amount: Amount(70), ..order.clone() }));
     chain.fails(id, "another count or total");
-    // Following a member to another address costs the most.
-    let moved = members
-        .iter()
-        .map(|it| Member { address: Address(Hash::of(&it.address.0).0), ..it.clone() });
-    chain.import(&chain.plan(&Vec::from_iter(moved)));
+    // Following a member to other addresses costs the most.
+    for turn in 0..3u8 {
+        let next = |it: &Member| Address(Hash::of(&[&it.address.0[..], &[turn]].concat()).0);
+        let action = chain.batch(ANN, members.iter().map(|it| rekey(&it.id, next(it))).collect());
+        chain.done::<Summary>(ANN, treasury.propose_to_register(&action));
+    }
     assert_eq!(chain.done::<Payment>(ANN, chain.paying(&order)).paid, Amount(35_000));
 }
 
@@ -77,9 +78,7 @@ fn an_id_that_has_changed_or_was_anothers_leads_to_no_bank_details() {
     offer(&mut chain);
     let ask = chain.treasury.cash_out(Amount(50), "EUR");
     chain.run::<u64>(BOB, ask.clone());
-    for (old, new, address) in [("4", "X4", CAT), ("3", "4", BOB)] {
-        chain.amend(&[Change::Leave { id: old.into() }, Change::Add(member(new, address, 1))]);
-    }
+    chain.amend(&[rename("3", "4"), rename("4", "X4")]);
     for who in [BOB, CAT, ANN] {
         chain.run::<u64>(who, ask.clone());
     }
@@ -157,81 +156,70 @@ fn a_request_fails_and_keeps_its_coins_if_the_currency_changes_on_its_way() {
     chain.run::<u64>(BOB, treasury.cash_out(Amount(50), "JPY"));
 }
 
+fn statement(chain: &Chain, id: &str) -> Vec<u64> {
+    let own: Vec<CashOut> =
+        chain.view(chain.treasury.fund, "cash_outs_of", (Who::Id(id.into()), 0u32));
+    own.into_iter().map(|it| it.number).collect()
+}
+
 #[test]
-fn coins_go_back_to_the_key_that_gave_them_after_a_mistaken_import_is_undone() {
-    let right = [member("ada", BOB, 1), member("ben", CAT, 1)];
-    let mut chain = Chain::with(&right);
+fn coins_go_back_to_the_key_that_gave_them_whatever_row_had_it() {
+    let mut chain = Chain::with(&[member("ada", CAT, 1), member("ben", BOB, 1)]);
     let treasury = chain.treasury;
     offer(&mut chain);
-    chain.import(&chain.plan(&[member("ada", CAT, 1), member("ben", BOB, 1)]));
-    chain.run_all([50, 70].map(|it| (BOB, treasury.cash_out(Amount(it), "EUR"))));
-    chain.import(&chain.plan(&right));
-    chain.refuses(ANN, treasury.cancel_cash_out(1), "in doubt whose cash-out 1 is");
+    chain.run_all([50, 70, 90].map(|it| (BOB, treasury.cash_out(Amount(it), "EUR"))));
+    chain.amend(&[correct("ada", BOB), correct("ben", CAT)]);
+    assert_eq!((statement(&chain, "ada"), statement(&chain, "ben")), (vec![1, 2, 3], vec![]));
     assert_eq!(all(&chain)[0].1, None);
-    chain.refuses(CAT, treasury.assign_cash_out(1, CAT), "only an officer");
-    chain.refuses(ANN, treasury.assign_cash_out(1, STRANGER), "a member who has had");
-    chain.run_all([1, 2].map(|it| (ANN, treasury.assign_cash_out(it, BOB))));
     chain.refuses(CAT, treasury.cancel_cash_out(1), "only an officer");
-    assert_eq!((BOB, Amount(50)), chain.run(BOB, treasury.cancel_cash_out(1)));
-    chain.refuses(ANN, treasury.assign_cash_out(1, BOB), "gone back already");
-    chain.run::<u64>(BOB, treasury.cash_out(Amount(90), "EUR"));
-    chain.refuses(ANN, treasury.assign_cash_out(3, CAT), "no doubt");
+    assert_eq!((BOB, Amount(50)), chain.run(ANN, treasury.cancel_cash_out(1)));
+
+    // In no row, only the key itself can take them back.
+    let mut freed = chain.clone();
+    freed.amend(&[correct("ada", OLD)]);
+    freed.refuses(ANN, treasury.cancel_cash_out(3), HAS_NO_OWNER);
+    assert_eq!((BOB, Amount(90)), freed.run(BOB, treasury.cancel_cash_out(3)));
 
     chain.run::<()>(ANN, treasury.close_bank_run("r", 1, 2, [0; 32]));
-    chain.amend(&[Change::Move { id: "ada".into(), address: NEWER }]);
+    chain.amend(&[rekey("ada", NEW), rekey("ada", NEWER)]);
+    chain.refuses(BOB, treasury.cancel_cash_out(3), "only an officer");
     let returned = [all(&chain).remove(1).0];
     chain.run::<()>(ANN, treasury.note_returns(&returned));
-    chain.refuses(ANN, chain.paying(&returns_order("back", &returned)), "in doubt");
-    chain.run::<()>(ANN, treasury.assign_cash_out(2, NEWER));
-    chain.done::<Payment>(ANN, chain.paying(&returns_order("back", &returned)));
+    let order = returns_order("back", &returned);
+    let PaymentKind::Returns { hash, .. } = order.kind else { unreachable!() };
+    let shown: Vec<CashOut> = chain.view(treasury.fund, "returns", hash);
+    assert_eq!((shown[0].address, &*shown[0].member), (NEWER, "ada"));
+    chain.done::<Payment>(ANN, chain.paying(&order));
     assert_eq!(chain.sandbox.balance(NEWER), Amount(70));
 }
 
 #[test]
-fn the_board_sees_an_assignment_and_approves_anew_when_it_changes() {
-    let mut chain = Chain::with(&[member("ada", CAT, 1), member("ben", OLD, 1)]);
-    let treasury = chain.treasury;
-    offer(&mut chain);
-    chain.run::<u64>(CAT, treasury.cash_out(Amount(50), "EUR"));
-    chain.run::<()>(ANN, treasury.close_bank_run("r", 1, 1, [0; 32]));
-    for ben in [CAT, NEW] {
-        chain.import(&chain.plan(&[member("ada", NEWER, 1), member("ben", ben, 1)]));
+fn a_request_of_an_earlier_release_waits_for_the_board_if_its_address_was_given_up() {
+    for of_release in [of_release_4, of_release_5] {
+        let mut chain =
+            of_release(&[member("ada", BOB, 1), member("ben", OLD, 1), member("dan", CAT, 1)]);
+        let treasury = chain.treasury;
+        offer(&mut chain);
+        chain.run_all([BOB, OLD, CAT].map(|key| (key, treasury.cash_out(Amount(50), "EUR"))));
+        chain.import_as_released(&[
+            member("ada", NEWER, 1),
+            member("ben", NEW, 1),
+            member("cy", OLD, 1),
+            member("dan", CAT, 1),
+        ]);
+        chain.sandbox.upgrade();
+        assert_eq!((CAT, Amount(50)), chain.run(ANN, treasury.cancel_cash_out(3)));
+        for number in [1, 2] {
+            chain.refuses(ANN, treasury.cancel_cash_out(number), HAS_NO_OWNER);
+        }
+        assert_eq!(statement(&chain, "ada"), [1]);
+        let mut kept = chain.clone();
+        kept.amend(&[correct("cy", OLD)]);
+        assert_eq!((OLD, Amount(50)), kept.run(ANN, treasury.cancel_cash_out(2)));
+        chain.amend(&[lose("ada", BOB), correct("cy", STRANGER), lose("ben", OLD)]);
+        assert_eq!((NEWER, Amount(50)), chain.run(ANN, treasury.cancel_cash_out(1)));
+        assert_eq!((NEW, Amount(50)), chain.run(NEW, treasury.cancel_cash_out(2)));
     }
-    let mut chain = chain.with_officers(2);
-    let returned = [all(&chain).remove(0).0];
-    chain.run::<()>(ANN, treasury.note_returns(&returned));
-    let order = returns_order("back", &returned);
-    let PaymentKind::Returns { hash, .. } = order.kind else { unreachable!() };
-    for (officer, to, id) in [(ANN, NEW, "ben"), (BOB, NEWER, "ada")] {
-        chain.run::<()>(officer, treasury.assign_cash_out(1, to));
-        let shown: Vec<CashOut> = chain.view(treasury.fund, "returns", hash);
-        assert_eq!((shown[0].address, &*shown[0].member), (to, id));
-        let decision: Decision<Payment> = chain.run(officer, chain.paying(&order));
-        assert!(matches!(decision, Decision::Pending { approvals: 1, .. }), "{decision:?}");
-    }
-    chain.run::<()>(ANN, treasury.assign_cash_out(1, NEWER));
-    chain.done::<Payment>(ANN, chain.paying(&order));
-    assert_eq!(chain.sandbox.balance(NEWER), Amount(50));
-}
-
-#[test]
-fn a_request_of_the_fourth_release_follows_its_member_unless_that_is_in_doubt() {
-    let mut chain = of_release_4(&[member("ada", BOB, 1), member("ben", OLD, 1)]);
-    let treasury = chain.treasury;
-    offer(&mut chain);
-    for key in [BOB, OLD] {
-        chain.run::<u64>(key, treasury.cash_out(Amount(50), "EUR"));
-    }
-    chain.import(&chain.plan(&[
-        member("ada", NEWER, 1),
-        member("ben", NEW, 1),
-        member("cy", OLD, 1),
-    ]));
-    chain.sandbox.upgrade();
-    assert_eq!((NEWER, Amount(50)), chain.run(ANN, treasury.cancel_cash_out(1)));
-    chain.refuses(OLD, treasury.cancel_cash_out(2), "in doubt");
-    chain.run::<()>(ANN, treasury.assign_cash_out(2, NEW));
-    assert_eq!((NEW, Amount(50)), chain.run(NEW, treasury.cancel_cash_out(2)));
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! A treasury on the real ledger, with no consensus.
 
+#[path = "released_import.rs"]
+#[allow(dead_code, reason = "the model uses the rest")]
+mod released_import;
+
 use std::convert::Infallible;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,11 +13,13 @@ use marrowgate_state::Store;
 use marrowgate_treasury::sheet::SheetErrors;
 use marrowgate_treasury::{
     Basis, BatchPlan, Change, Chunk, Decision, ImportPlan, LastVote, ListPlan, ListRow, Listed,
-    Member, Officers, Order, Page, Payee, Question, Register, RegisterAction, Replaced,
-    StatementLine, Summary, Treasury, Who, units,
+    Member, Officers, Order, Page, Payee, Question, Register, RegisterAction, StatementLine,
+    Summary, Treasury, Who, units,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, Rules, TxId, encode};
+
+pub(crate) use self::released_import::Import;
 
 /// The deployer and first officer, and two more who may become officers.
 pub(crate) const ANN: Address = Address([0xa0; 32]);
@@ -39,6 +45,22 @@ pub(crate) fn members(count: u64, id_bytes: usize) -> Vec<Member> {
 
 pub(crate) fn member(id: &str, address: Address, shares: u64) -> Member {
     Member { id: id.into(), address, shares }
+}
+
+pub(crate) fn rename(id: &str, new_id: &str) -> Change {
+    Change::Rename { id: id.into(), new_id: new_id.into() }
+}
+
+pub(crate) fn rekey(id: &str, address: Address) -> Change {
+    Change::Move { id: id.into(), address }
+}
+
+pub(crate) fn correct(id: &str, address: Address) -> Change {
+    Change::Correct { id: id.into(), address }
+}
+
+pub(crate) fn lose(id: &str, address: Address) -> Change {
+    Change::Lose { id: id.into(), address }
 }
 
 /// A list of ids, each with its amount, what is withheld and retained, and a note.
@@ -304,9 +326,17 @@ impl Chain {
         Register { revision: self.summary().revision, members: self.members(), former }
     }
 
-    /// A new import of `sheet`, which may restore addresses.
+    /// A new import of `sheet`.
+    #[track_caller]
     pub(crate) fn plan(&self, sheet: &[Member]) -> ImportPlan {
-        ImportPlan::between(&self.register(), sheet, Replaced::Restore).unwrap()
+        ImportPlan::between(&self.register(), sheet).unwrap()
+    }
+
+    /// Imports `sheet` as an earlier release did, whose rules must still run.
+    pub(crate) fn import_as_released(&mut self, sheet: &[Member]) {
+        let import = Import::released(&self.register(), sheet, true).unwrap();
+        self.run::<Decision<Summary>>(ANN, import.begin(self.treasury));
+        self.run_all(import.chunks(self.treasury).into_iter().map(|call| (ANN, call)));
     }
 
     pub(crate) fn members(&self) -> Vec<Member> {

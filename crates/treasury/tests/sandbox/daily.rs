@@ -5,7 +5,7 @@ use marrowgate_treasury::{
     Member, Part, Payment, Post, Proposal, ProposalId, Quota, RegisterAction, Role, ShareTransfer,
     Summary, Who,
 };
-use marrowgate_types::{Address, Amount, Hash, encode};
+use marrowgate_types::{Address, Amount, encode};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -191,13 +191,10 @@ fn shares_move_once_under_each_name() {
 #[test]
 fn the_dearest_batch_fits_its_units_and_one_view() {
     const VIEW_UNITS: u64 = 2_000_000;
-    let all = members(MAX_BATCH_CHANGES as u64 / 2 + 1, 64);
+    let all = members(MAX_BATCH_CHANGES as u64 + 1, 64);
     let mut chain = Chain::with(&all);
-    let elsewhere =
-        |it: &Member| Member { address: Address(Hash::of(&it.address.0).0), ..it.clone() };
-    let removals = all[1..].iter().map(|it| remove(&it.id));
-    let batch =
-        chain.batch(ANN, removals.chain(all[1..].iter().map(elsewhere).map(Change::Add)).collect());
+    let renamed = |it: &Member| rename(&it.id, &it.id.replace('m', "n"));
+    let batch = chain.batch(ANN, all[1..].iter().map(renamed).collect());
     chain.amend(&[set(&all[0].id, 1)]);
     let call = chain.treasury.propose_to_register(&batch);
     assert!(call.max_units.0 <= VIEW_UNITS);

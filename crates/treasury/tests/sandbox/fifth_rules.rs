@@ -29,9 +29,24 @@ fn under_rules_4() -> Sandbox {
 
 /// A treasury with the modules of 0.4.0, under rules 4 until `sandbox.upgrade()`.
 pub(crate) fn of_release_4(members: &[Member]) -> Chain {
+    of_release(under_rules_4(), FOURTH, members)
+}
+
+/// The same for 0.5.0.
+pub(crate) fn of_release_5(members: &[Member]) -> Chain {
     let mut sandbox = under_rules_4();
-    let register = sandbox.deploy(ANN, FOURTH[0], &[]);
-    let [fund, ballots] = [1, 2].map(|part| sandbox.deploy(ANN, FOURTH[part], &[register]));
+    sandbox.go_on_under(Rules::FIFTH);
+    let modules: [&[u8]; 3] = [
+        include_bytes!("../../../ledger/src/migrate/to_rules_5/register.wasm"),
+        include_bytes!("../../../ledger/src/migrate/to_rules_5/fund.wasm"),
+        include_bytes!("../../../ledger/src/migrate/to_rules_5/ballots.wasm"),
+    ];
+    of_release(sandbox, modules, members)
+}
+
+fn of_release(mut sandbox: Sandbox, modules: [&[u8]; 3], members: &[Member]) -> Chain {
+    let register = sandbox.deploy(ANN, modules[0], &[]);
+    let [fund, ballots] = [1, 2].map(|part| sandbox.deploy(ANN, modules[part], &[register]));
     sandbox.fund(fund, WEALTH);
     let mut chain = Chain { sandbox, treasury: Treasury { fund, register, ballots } };
     for call in chain.treasury.init(&Officers::sole(ANN)) {
@@ -150,4 +165,26 @@ fn a_dividend_that_is_frozen_across_any_moves_pays_every_member_exactly() {
             assert_eq!(chain.sandbox.balance(member.address), share + share);
         }
     }
+}
+
+#[test]
+fn a_ballot_that_lost_its_record_date_under_rules_4_needs_a_new_id() {
+    let mut chain = of_release_4(&members(20_000, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let open = |id| treasury.open_ballot(id, &yes_or_no(None));
+    for call in [open("tallied"), treasury.close_ballot("tallied")] {
+        [ANN, BOB].into_iter().for_each(|officer| _ = chain.call(officer, call.clone()));
+    }
+    chain.call(ANN, open("agm"));
+    let tally = chain.send(ANN, treasury.tally("tallied", 20_000));
+    chain.sandbox.block();
+    let nonce = chain.sandbox.receipt(tally).unwrap().nonce;
+    chain.sandbox.send(ANN, marrowgate_types::Action::Cancel { nonce });
+    chain.sandbox.wait(tally);
+    // The next record date frees that of the proposal which the cancel has lapsed.
+    chain.call(ANN, open("other"));
+    chain.sandbox.upgrade();
+    chain.sandbox.block();
+    chain.refuses(BOB, open("agm"), "under a new id");
+    assert_eq!(chain.call(BOB, open("agm-2")).failure(), None);
 }

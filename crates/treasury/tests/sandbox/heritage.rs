@@ -27,7 +27,7 @@ fn moving(id: &str, address: Address) -> Change {
 }
 
 fn import(chain: &mut Chain, others: &[Member]) {
-    chain.import(&chain.plan(&[others, &[member("bob", BOB, 10)]].concat()));
+    chain.import_as_released(&[others, &[member("bob", BOB, 10)]].concat());
 }
 
 /// The member `id` at `key` is 007, which nothing shows until the officers say so.
@@ -75,8 +75,7 @@ fn a_link_has_the_last_word_follows_its_member_and_can_be_corrected() {
     assert_is_unknown(&mut chain, CAT);
     chain.amend(&[link("dan"), link("007")]);
     assert_is_unknown(&mut chain, CAT);
-    chain.amend(&correction(NEW));
-    chain.amend(&[moving("7", NEWER)]);
+    chain.amend(&[rename("007", "7"), moving("7", NEWER)]);
     assert_is_007(&mut chain, NEWER);
 }
 
@@ -124,8 +123,8 @@ fn an_id_that_may_have_been_reused_has_no_claim_until_the_officers_link_it() {
         assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
         chain.amend(&[moving("007", NEWER)]);
         assert_is_unknown(&mut chain, NEWER);
-        for (from, address) in [(NEWER, OLD), (OLD, NEWER)] {
-            chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
+        for address in [OLD, NEWER] {
+            chain.amend(&[correct("007", address)]);
         }
         assert_needs_a_link(&mut chain, "007", NEWER);
     }
@@ -192,14 +191,16 @@ fn ids_that_the_first_release_shifted_do_not_vote_for_one_another() {
 }
 
 #[test]
-fn an_import_that_was_half_loaded_corrects_an_id_and_gives_no_older_leavers_past_away() {
+fn an_import_that_was_half_loaded_corrects_no_id_and_gives_no_older_leavers_past_away() {
     let mut chain = paid_and_voted();
     chain.amend(&[remove("bob")]);
     let additions = [member("7", OLD, 90), member("bob", NEW, 1)].map(Change::Add);
     let rest = half_load(&mut chain, [vec![remove("007")], additions.into()]);
     for mut chain in upgraded(&chain) {
-        chain.run::<()>(ANN, rest.clone());
-        assert_is_unknown(&mut chain, NEW);
+        chain.refuses(ANN, rest.clone(), "a sheet changes no id");
+        chain.import(&chain.plan(&[member("007", OLD, 90), member("bob", NEW, 1)]));
+        chain.amend(&[rename("007", "7")]);
+        assert_eq!(chain.statement(Who::Address(NEW)), []);
         assert_is_007(&mut chain, OLD);
     }
 }
@@ -294,9 +295,9 @@ fn the_chunks_of_the_first_releases_clients_fit_the_units_that_they_prepay() {
         let rest = half_load(&mut chain, halves);
         let mut upgraded = chain.clone();
         upgraded.sandbox.upgrade();
-        for chain in [&mut upgraded, &mut chain] {
-            chain.run_all([(ANN, Call { max_units: Units(400), ..rest.clone() })]);
-        }
+        let rest = Call { max_units: Units(400), ..rest };
+        upgraded.refuses(ANN, rest.clone(), "a sheet changes no id");
+        chain.run_all([(ANN, rest)]);
     }
 }
 
@@ -310,7 +311,8 @@ fn ids_can_shift_any_number_of_times_at_the_same_cost() {
     let treasury = chain.treasury;
     chain.done::<Ballot>(ANN, treasury.open_ballot("b", &yes_or_no(None)));
     for shift in 1..=150 {
-        chain.import(&chain.plan(&sheet(shift)));
+        let ids = sheet(shift - 1).into_iter().zip(sheet(shift));
+        chain.amend(&Vec::from_iter(ids.map(|(old, new)| rename(&old.id, &new.id))));
         if shift % 50 == 0 {
             chain.done::<Payment>(ANN, treasury.dividend(&shift.to_string(), Amount(6), 3));
         }
@@ -323,8 +325,7 @@ fn ids_can_shift_any_number_of_times_at_the_same_cost() {
 fn a_reused_id_does_not_gain_its_earlier_holders_row_by_a_later_swap_of_addresses() {
     let mut chain = after(&[&correction(OLD)[..], &[Change::Add(member("007", NEW, 1))]].concat());
     chain.sandbox.upgrade();
-    let swapped = [member("007", OLD, 1), member("7", NEW, 90), member("bob", BOB, 10)];
-    chain.import(&chain.plan(&swapped));
+    chain.amend(&[correct("007", OLD), correct("7", NEW)]);
     assert_is_unknown(&mut chain, OLD);
     assert_needs_a_link(&mut chain, "7", NEW);
 }

@@ -1,11 +1,8 @@
 //! A member stays one member through changes of id and key, and two members never become one.
 
 use marrowgate_ledger::Status;
-use marrowgate_treasury::{
-    Ballot, Cause, Change, Chunk, Identity, Member, Payment, RegisterAction, Summary, Tally, Who,
-};
-use marrowgate_treasury_types::leaf_of;
-use marrowgate_types::{Address, Amount, Call, encode};
+use marrowgate_treasury::{Ballot, Cause, Change, Identity, Member, Payment, Tally, Who};
+use marrowgate_types::{Address, Amount};
 
 use crate::chain::*;
 use crate::imports::plan;
@@ -49,18 +46,14 @@ fn tally(chain: &mut Chain) -> Vec<u128> {
 
 #[test]
 fn a_retired_key_stays_refused_whatever_becomes_of_its_member() {
-    for later in [vec![], vec![member("7", NEW, 90)], vec![member("007", NEWER, 90)]] {
+    let removal = Change::Remove { id: "007".into() };
+    for (later, key) in [(removal, NEW), (rename("007", "7"), NEW), (move_to(NEWER), NEWER)] {
         let mut chain = paid_and_asked();
-        let treasury = chain.treasury;
         chain.amend(&[move_to(NEW)]);
         chain.vote(NEW, "b", YES);
-        let plan = chain.plan(&with_bob(&later));
-        chain.call(ANN, treasury.begin_import(&plan));
-        for chunk in treasury.chunks(&plan) {
-            chain.run::<()>(ANN, chunk);
-            chain.refuses(OLD, treasury.vote("b", NO), "this key was retired");
-        }
-        chain.vote(later.first().map_or(NEW, |it| it.address), "b", YES);
+        chain.amend(&[later]);
+        chain.refuses(OLD, chain.treasury.vote("b", NO), "this key was retired");
+        chain.vote(key, "b", YES);
         assert_eq!(identity(&chain, Who::Address(OLD)).left, Some(Cause::Moved));
         assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
         assert_eq!(tally(&mut chain), [90, 0]);
@@ -70,58 +63,30 @@ fn a_retired_key_stays_refused_whatever_becomes_of_its_member() {
 #[test]
 fn a_corrected_id_keeps_its_number_its_dividends_and_its_vote() {
     let corrected = member("7", OLD, 91);
-    let by_import = |chain: &mut Chain| import(chain, std::slice::from_ref(&corrected));
-    let by_amendment = |chain: &mut Chain| {
-        chain.amend(&[Change::Remove { id: "007".into() }, Change::Add(corrected.clone())]);
+    let by_rename = |chain: &mut Chain| {
+        chain.amend(&[rename("007", "7")]);
+        import(chain, std::slice::from_ref(&corrected));
     };
     let after_a_leave = |chain: &mut Chain| {
         import(chain, &[]);
-        by_import(chain);
+        chain.amend(&[Change::Readmit {
+            number: identity(chain, id("007")).number,
+            member: corrected.clone(),
+        }]);
     };
-    for correct in [&by_amendment as &dyn Fn(&mut Chain), &after_a_leave, &by_import] {
+    for correct in [&by_rename as &dyn Fn(&mut Chain), &after_a_leave] {
         let mut chain = paid_and_asked();
         let number = identity(&chain, id("007")).number;
         chain.vote(OLD, "b", YES);
         correct(&mut chain);
         chain.done::<Payment>(ANN, chain.treasury.dividend("e", Amount(101), 2));
-        import(&mut chain, &[member("7", NEW, 91)]);
+        chain.amend(&[rekey("7", NEW)]);
         for who in [id("7"), id("007"), Who::Address(NEW)] {
             assert_eq!(identity(&chain, who.clone()).number, number);
             assert_eq!(chain.statement(who), [("d".into(), 90), ("e".into(), 91)]);
         }
         chain.vote(NEW, "b", NO);
         assert_eq!(tally(&mut chain), [0, 90]);
-    }
-}
-
-#[test]
-fn a_removal_and_an_addition_at_one_address_correct_an_id_unless_the_old_one_is_added_too() {
-    let [removal, correction, moving] = [
-        Change::Remove { id: "007".into() },
-        Change::Add(member("7", OLD, 90)),
-        Change::Add(member("007", NEW, 90)),
-    ];
-    for (changes, paid) in [
-        (vec![removal.clone(), correction.clone()], [1, 1]),
-        (vec![removal.clone(), correction.clone(), moving.clone()], [0, 1]),
-        (vec![removal.clone(), moving.clone(), correction.clone()], [0, 1]),
-        (
-            vec![
-                removal,
-                correction.clone(),
-                Change::Remove { id: "7".into() },
-                moving,
-                correction,
-            ],
-            [0, 1],
-        ),
-    ] {
-        let mut chain = paid_and_asked();
-        let (revision, root) = (chain.summary().revision, leaf_of(&changes));
-        let input = encode(&RegisterAction::Import { revision, root, chunks: 1 });
-        chain.done::<Summary>(ANN, Call { input, ..chain.treasury.amend(&[]) });
-        chain.run::<()>(ANN, chain.treasury.load(&Chunk { index: 0, changes, proof: vec![] }));
-        assert_eq!(["7", "007"].map(|it| chain.statement(id(it)).len()), paid);
     }
 }
 
@@ -144,28 +109,35 @@ fn a_reused_id_is_a_new_member_and_the_leaver_keeps_their_past() {
 fn a_leaver_comes_back_with_their_id_and_address_though_another_had_that_meanwhile() {
     let mut chain = paid_and_asked();
     chain.amend(&[Change::Remove { id: "007".into() }]);
-    for address in [OLD, BOB] {
-        chain
-            .amend(&[Change::Remove { id: "bob".into() }, Change::Add(member("bob", address, 10))]);
-    }
+    chain.amend(&[correct("bob", OLD), correct("bob", BOB)]);
     chain.amend(&[Change::Add(member("007", OLD, 90))]);
     assert_eq!(chain.statement(id("007")), [("d".into(), 90)]);
 
-    // Once they are back under another id, the old id and address bring nobody back.
-    chain.amend(&[Change::Remove { id: "007".into() }, Change::Add(member("7", OLD, 90))]);
-    chain.amend(&[Change::Remove { id: "7".into() }, Change::Add(member("7", NEW, 90))]);
+    // Once they have another id, the old id and address bring nobody back.
+    chain.amend(&[rename("007", "7"), correct("7", NEW)]);
     chain.amend(&[Change::Add(member("007", OLD, 1))]);
     assert_eq!((chain.statement(id("007")), chain.statement(id("7")).len()), (vec![], 1));
 }
 
 #[test]
-fn members_who_trade_addresses_keep_their_numbers_across_an_abandoned_import() {
+fn a_leaver_is_readmitted_once_and_elsewhere_only_if_their_address_was_never_theirs() {
     let mut chain = paid_and_asked();
-    let treasury = chain.treasury;
-    let abandoned = chain.plan(&[member("007", NEW, 90), member("bob", NEWER, 10)]);
-    chain.call(ANN, treasury.begin_import(&abandoned));
-    chain.run_all(abandoned.removals().map(|chunk| (ANN, treasury.load(&chunk))));
-    chain.import(&plan(&chain, &[member("007", BOB, 90), member("bob", OLD, 10)]));
+    let number = identity(&chain, id("007")).number;
+    let readmit = |id, address| Change::Readmit { number, member: member(id, address, 90) };
+    chain.refuses(ANN, chain.treasury.amend(&[readmit("7", OLD)]), "no leaver");
+    import(&mut chain, &[]);
+    chain.refuses(ANN, chain.treasury.amend(&[readmit("007", NEW)]), "at their own address");
+    chain.amend(&[correct("bob", OLD), readmit("007", NEW), correct("bob", BOB)]);
+    chain.refuses(ANN, chain.treasury.amend(&[readmit("7", OLD)]), "no leaver");
+    chain.amend(&[Change::Add(member("zed", OLD, 1))]);
+    assert_eq!(chain.statement(Who::Address(NEW)), [("d".into(), 90)]);
+    assert_eq!(chain.statement(Who::Address(OLD)), []);
+}
+
+#[test]
+fn members_who_trade_addresses_keep_their_numbers() {
+    let mut chain = paid_and_asked();
+    chain.amend(&[correct("007", BOB), correct("bob", OLD)]);
     assert_eq!(chain.statement(Who::Address(BOB)), [("d".into(), 90)]);
     chain.vote(BOB, "b", YES);
     chain.vote(OLD, "b", NO);
@@ -173,7 +145,7 @@ fn members_who_trade_addresses_keep_their_numbers_across_an_abandoned_import() {
 }
 
 #[test]
-fn an_undone_move_gives_a_leaver_their_address_back_but_no_vote_that_waited() {
+fn an_undone_correction_gives_a_leaver_their_address_back_but_no_vote_that_waited() {
     let both = vec![member("007", OLD, 90), member("ada", NEW, 7)];
     let mut chain = Chain::with(&[both, members(20_000, 8)].concat());
     let treasury = chain.treasury;
@@ -183,34 +155,17 @@ fn an_undone_move_gives_a_leaver_their_address_back_but_no_vote_that_waited() {
     }
     chain.done::<Ballot>(ANN, treasury.close_ballot("other"));
     chain.amend(&[Change::Leave { id: "ada".into() }]);
-    chain.amend(&[move_to(NEW)]);
+    chain.amend(&[correct("007", NEW)]);
     chain.send(ANN, treasury.tally("other", 20_002));
     let movers = chain.send(NEW, treasury.vote("b", YES));
     chain.sandbox.block();
-    chain.amend(&[Change::MoveBack { id: "007".into(), from: NEW, address: OLD }]);
+    chain.amend(&[correct("007", OLD)]);
     assert!(matches!(chain.sandbox.receipt(movers).unwrap().status, Status::Waiting(_)));
     let Identity { id, left, .. } = identity(&chain, Who::Address(NEW));
     assert_eq!((&*id, left), ("ada", Some(Cause::Left)));
     chain.run::<()>(NEW, treasury.vote("b", NO));
     chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
     assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [90, 7]);
-}
-
-#[test]
-fn an_undone_import_gives_a_leaver_their_address_back_in_any_order_of_its_changes() {
-    let mut chain = Chain::with(&[member("007", OLD, 90), member("ada", NEW, 7)]);
-    chain.amend(&[Change::Leave { id: "ada".into() }]);
-    chain.import(&chain.plan(&[member("007", NEW, 90)]));
-    for (to, cause) in [(OLD, Cause::Left), (NEWER, Cause::Replaced)] {
-        let mut changes = Vec::from_iter(chain.plan(&[member("007", to, 90)]).changes().1);
-        let last = changes.len() - 1;
-        for _ in 0..2 {
-            let mut chain = chain.clone();
-            chain.amend(&changes);
-            assert_eq!(identity(&chain, Who::Address(NEW)).left, Some(cause), "{changes:?}");
-            changes.swap(last - 1, last);
-        }
-    }
 }
 
 #[test]

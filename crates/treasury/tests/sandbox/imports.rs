@@ -20,18 +20,15 @@ fn first_run() -> Units {
     Params::default().first_run_units()
 }
 
-/// Sheets from a small pool of ids and addresses, so that members trade them.
-pub(crate) fn sheets() -> impl Strategy<Value = Vec<Member>> {
-    let addresses = Just((0..60).collect::<Vec<u8>>()).prop_shuffle();
-    let rows = prop::collection::btree_map(0..60u8, (0..3u64, any::<bool>()), 0..50);
-    (addresses, rows).prop_map(|(shuffled, rows)| {
-        let member = |(id, (shares, stays)): (u8, (u64, bool))| {
-            let mut address = [1 + u8::from(stays); 32];
-            address[0] = if stays { id } else { shuffled[usize::from(id)] };
-            Member { id: format!("é{id}"), address: Address(address), shares }
-        };
-        rows.into_iter().map(member).collect()
-    })
+/// Sheets from a small pool of members, who leave and come back.
+fn sheets() -> impl Strategy<Value = Vec<Member>> {
+    let member = |(id, shares): (u8, u64)| Member {
+        id: format!("é{id}"),
+        address: Address([1 + (u16::from(id) * 37 % 61) as u8; 32]),
+        shares,
+    };
+    let rows = prop::collection::btree_map(0..60u8, 0..3u64, 0..50);
+    rows.prop_map(move |rows| rows.into_iter().map(member).collect())
 }
 
 /// As the client plans it, from what the chain shows.
@@ -215,14 +212,11 @@ fn every_kind_of_chunk_of_the_longest_ids_in_an_import_of_ten_million_is_a_short
                     .collect();
                 Member { id: id[..id.floor_char_boundary(id_bytes)].into(), ..old.clone() }
             };
-            let renamed = all[..MANY].iter().map(|old| named("r", old)).collect();
+            let others = all[MANY..].iter().map(|old| named("r", old)).collect();
             all.iter_mut().for_each(|member| *member = named("", member));
             let first = all[..MANY].to_vec();
-            let moved = first.iter().zip(&all[MANY..]);
-            let moved = moved.map(|(old, new)| Member { address: new.address, ..old.clone() });
             let richer = first.iter().map(|old| Member { shares: old.shares + 1, ..old.clone() });
-            let (moved, richer) = (moved.collect(), richer.collect());
-            for sheet in [first.clone(), moved, first.clone(), richer, renamed, first] {
+            for sheet in [first.clone(), richer.collect(), others, first.clone()] {
                 let plan = chain.plan(&sheet).fitted(first_run());
                 chain.call(ANN, chain.treasury.begin_import(&plan));
                 let units = chain.run_all(chain.treasury.chunks(&plan).map(|call| (ANN, call)));

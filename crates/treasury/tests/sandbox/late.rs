@@ -57,16 +57,20 @@ fn tally_after(keys: &[[Address; 2]], at_the_vote: usize) -> Vec<u128> {
     }
     chain.done::<Ballot>(ANN, treasury.close_ballot("a"));
     chain.run::<()>(BOB, treasury.vote("b", 1));
-    keys[..at_the_vote].iter().for_each(|&keys| chain.import(&chain.plan(&sheet(keys))));
+    let give = |chain: &mut Chain, keys| {
+        let rows = sheet(keys).into_iter().filter(|it| !it.id.starts_with("m0"));
+        chain.amend(&Vec::from_iter(rows.map(|it| correct(&it.id, it.address))));
+    };
+    keys[..at_the_vote].iter().for_each(|&keys| give(&mut chain, keys));
     let anns_key = keys[..at_the_vote].last().unwrap_or(&KEYS)[0];
-    // A rival takes the spare units, so the tally outlasts the imports.
+    // A rival takes the spare units, so the tally outlasts the corrections.
     let rival = deploy(&mut chain.sandbox, marrowgate_treasury::load::deploy());
     let endless = marrowgate_treasury::load::write_keys(rival, 40_000, 1);
     chain.send(CAT, Call { tip: Amount(1), ..endless });
     chain.send(ANN, treasury.tally("a", 20_002));
     let vote = chain.send(anns_key, chain.next_vote(anns_key, "b", 0));
     chain.sandbox.block();
-    keys[at_the_vote..].iter().for_each(|&keys| chain.import(&chain.plan(&sheet(keys))));
+    keys[at_the_vote..].iter().for_each(|&keys| give(&mut chain, keys));
     assert!(!chain.sandbox.receipt(vote).unwrap().ended());
     assert_eq!(chain.sandbox.wait(vote).failure(), None);
     chain.done::<Ballot>(ANN, treasury.close_ballot("b"));

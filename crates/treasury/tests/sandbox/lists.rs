@@ -28,7 +28,7 @@ fn a_list_pays_members_and_leavers_once_and_each_sees_their_row() {
     let plan = chain.list("refund", &rows).unwrap();
     chain.upload(&plan);
     // Bob comes back under another id and is moved, before the list is paid.
-    chain.amend(&[Change::Add(member("rob", bob, 1))]);
+    chain.amend(&[Change::Add(member("bob", bob, 1)), rename("bob", "rob")]);
     chain.amend(&[Change::Move { id: "rob".into(), address: NEW }]);
     let paid: Payment = chain.done(ANN, chain.paying(plan.order()));
     assert_eq!((paid.order.amount, paid.paid), (Amount(1_050), Amount(700)));
@@ -60,11 +60,8 @@ fn upload(chain: &Chain, id: &str) -> Upload {
 fn unknown_and_repeated_members_are_refused_with_their_lines() {
     let mut chain = three();
     let cy = Address([0x22; 32]);
-    chain.amend(&[Change::Leave { id: "ann".into() }, Change::Add(member("anne", OLD, 10))]);
-    chain.amend(&[
-        Change::Remove { id: "cy".into() },
-        Change::Move { id: "bob".into(), address: cy },
-    ]);
+    chain.amend(&[rename("ann", "anne")]);
+    chain.amend(&[Change::Remove { id: "cy".into() }, correct("bob", cy)]);
     let rows = listed(["anne", "dan", "ann", "cy"].map(|id| (id, [5, 0, 0], "")));
     let words = chain.list("l", &rows).err().unwrap().to_string();
     for line in [

@@ -1,26 +1,19 @@
-//! An address that a move or an import retired comes back only by a change that says so.
-
-use std::collections::BTreeSet;
+//! A retired address comes back only by a correction, and no sheet changes an id or an address.
 
 use marrowgate_treasury::{
-    BadMembers, Cause, Change, Chunk, Former, ImportPlan, Member, Payment, Register,
-    RegisterAction, Replaced, Summary,
+    BadMembers, Cause, Change, Former, ImportPlan, Member, Payment, Summary,
 };
-use marrowgate_treasury_types::leaf_of;
-use marrowgate_types::{Address, Amount, Call, encode};
-use proptest::prelude::*;
+use marrowgate_types::{Address, Amount, Hash};
 
 use crate::chain::*;
-use crate::imports::{assert_holds, plan, sheets};
-
-const NEW: Address = Address([1; 32]);
-const NEWER: Address = Address([2; 32]);
+use crate::fifth_rules::of_release_5;
+use crate::imports::{assert_holds, plan};
 
 /// Three members as they were before the first was moved to [`NEW`].
 fn after_a_move() -> (Chain, Vec<Member>) {
     let members = members(3, 8);
     let mut chain = Chain::with(&members);
-    chain.amend(&[Change::Move { id: members[0].id.clone(), address: NEW }]);
+    chain.amend(&[rekey(&members[0].id, NEW)]);
     (chain, members)
 }
 
@@ -28,133 +21,145 @@ fn retired(chain: &Chain) -> Vec<Former> {
     chain.register().former.into_iter().filter(|it| it.cause.retires()).collect()
 }
 
-/// The plan of a client that knows of no retired address.
-fn blind_plan(chain: &Chain, sheet: &[Member]) -> ImportPlan {
-    let register = Register { former: Vec::new(), ..chain.register() };
-    ImportPlan::between(&register, sheet, Replaced::Refuse).unwrap()
-}
-
 #[test]
-fn an_older_sheet_is_refused_and_one_with_a_new_address_is_not() {
+fn an_older_sheet_is_refused_by_the_plan_and_by_the_register() {
     let (mut chain, mut sheet) = after_a_move();
-    let (treasury, lost, older) = (chain.treasury, sheet[0].address, blind_plan(&chain, &sheet));
-    let restoring = ImportPlan::between(&chain.register(), &sheet, Replaced::Restore);
-    assert_eq!(restoring.unwrap_err(), BadMembers::Retired(retired(&chain)));
-    chain.call(ANN, treasury.begin_import(&older));
-    chain.run_all(older.removals().map(|chunk| (ANN, treasury.load(&chunk))));
-    chain.refuses(ANN, treasury.load(&older.additions().next().unwrap()), "a retired address");
+    let (treasury, lost) = (chain.treasury, sheet[0].address);
+    assert_eq!(
+        ImportPlan::between(&chain.register(), &sheet).unwrap_err(),
+        BadMembers::Retired(retired(&chain))
+    );
+    let rest = half_load(
+        &mut chain,
+        [vec![Change::Remove { id: sheet[0].id.clone() }], vec![Change::Add(sheet[0].clone())]],
+    );
+    chain.refuses(ANN, rest, "a retired address");
     chain.refuses(ANN, treasury.dividend("d", WEALTH, 3), "half loaded");
 
-    sheet[0].address = NEWER;
+    sheet[0].address = NEW;
     chain.import(&plan(&chain, &sheet));
     assert_holds(&chain, &sheet);
     chain.done::<Payment>(ANN, treasury.dividend("d", WEALTH, 3));
     assert_eq!(chain.sandbox.balance(lost), Amount::ZERO);
-    assert_ne!(chain.sandbox.balance(NEWER), Amount::ZERO);
+    assert_ne!(chain.sandbox.balance(NEW), Amount::ZERO);
 }
 
 #[test]
-fn no_amendment_gives_a_retired_address_to_anyone() {
+fn only_a_correction_gives_anyone_an_address_that_is_retired_or_a_leavers() {
     let (mut chain, members) = after_a_move();
-    let Member { id, address, .. } = members[0].clone();
-    for changes in [
-        vec![Change::Remove { id: id.clone() }, Change::Add(members[0].clone())],
-        vec![Change::Add(Member { id: "newcomer".into(), address, shares: 1 })],
-        vec![Change::Move { id: members[1].id.clone(), address }],
-        vec![Change::MoveBack { id: members[1].id.clone(), from: members[1].address, address }],
-        vec![Change::Move { id, address }],
+    let [first, second, leaver] = &members[..] else { unreachable!() };
+    chain.amend(&[Change::Remove { id: leaver.id.clone() }]);
+    for (address, why) in
+        [(first.address, "a retired address"), (leaver.address, "with which m0000002 left")]
+    {
+        for change in [
+            Change::Add(member("newcomer", address, 1)),
+            rekey(&first.id, address),
+            rekey(&second.id, address),
+        ] {
+            chain.refuses(ANN, chain.treasury.amend(&[change]), why);
+        }
+        chain.clone().amend(&[correct(&second.id, address)]);
+    }
+    let (id, address) = (first.id.clone(), first.address);
+    for change in [
+        Change::Restore { address },
+        Change::Retire { address },
+        Change::MoveBack { id, from: NEW, address },
     ] {
-        chain.refuses(ANN, chain.treasury.amend(&changes), "a retired address");
+        chain.refuses(ANN, chain.treasury.amend(&[change]), "correct`");
     }
-    for change in [Change::Restore { address }, Change::Retire { address }] {
-        chain.refuses(ANN, chain.treasury.amend(&[change]), "only a move brings it back");
+    for change in [correct(&second.id, NEW), lose(&second.id, NEW), rename(&second.id, &first.id)] {
+        assert!(chain.call(ANN, chain.treasury.amend(&[change])).failure().is_some());
     }
-    let held = Change::Retire { address: NEW };
-    chain.refuses(ANN, chain.treasury.amend(&[held]), "a member's address cannot be retired");
 }
 
 #[test]
-fn an_import_cannot_move_a_member_back() {
-    let (mut chain, members) = after_a_move();
-    let (treasury, Member { id, address, .. }) = (chain.treasury, members[0].clone());
-    let changes = vec![Change::MoveBack { id, from: NEW, address }];
-    let (revision, root) = (chain.summary().revision, leaf_of(&changes));
-    let input = encode(&RegisterAction::Import { revision, root, chunks: 1 });
-    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
-    let load = treasury.load(&Chunk { index: 0, changes, proof: vec![] });
-    chain.refuses(ANN, load, "an import cannot bring back");
+fn no_import_or_amendment_of_a_sheets_changes_gives_a_member_another_id_or_address() {
+    let (chain, members) = after_a_move();
+    let Member { id, address, .. } = members[1].clone();
+    let removal = Change::Remove { id: id.clone() };
+    for added in [member(&id, NEWER, 1), member("other", address, 1)].map(Change::Add) {
+        let mut chain = chain.clone();
+        chain.refuses(
+            ANN,
+            chain.treasury.amend(&[removal.clone(), added.clone()]),
+            "a sheet changes no id",
+        );
+        let rest = half_load(&mut chain, [vec![removal.clone()], vec![added]]);
+        chain.refuses(ANN, rest, "a sheet changes no id");
+    }
+    for stated in [
+        rekey(&id, NEWER),
+        correct(&id, NEWER),
+        rename(&id, "other"),
+        lose(&id, members[0].address),
+    ] {
+        let mut chain = chain.clone();
+        let rest = half_load(&mut chain, [Vec::new(), vec![stated]]);
+        chain.refuses(ANN, rest, "a sheet changes no id");
+    }
 }
 
 #[test]
-fn moving_back_undoes_exactly_the_move_that_it_names() {
+fn a_correction_undoes_a_move_and_retires_nothing() {
     let (mut chain, members) = after_a_move();
     let Member { id, address, .. } = members[0].clone();
-    chain.amend(&[Change::Move { id: id.clone(), address: NEW }]);
+    chain.amend(&[rekey(&id, NEW)]);
     assert_eq!(
         retired(&chain),
         [Former { address, id: id.clone(), cause: Cause::Moved }],
         "a repeat retires nothing"
     );
-
-    let back = |from| Change::MoveBack { id: id.clone(), from, address };
-    chain.refuses(ANN, chain.treasury.amend(&[back(NEWER)]), "has moved since");
-    chain.amend(&[back(NEW)]);
+    chain.amend(&[correct(&id, address)]);
     assert_holds(&chain, &members);
-    assert_eq!(retired(&chain), [Former { address: NEW, id, cause: Cause::Moved }]);
+    assert_eq!(retired(&chain), []);
+    chain.amend(&[rekey(&members[1].id, NEW)]);
 }
 
 #[test]
-fn an_older_sheet_cannot_bring_back_a_replaced_address_even_if_its_id_was_away_in_between() {
-    let older = members(3, 8);
-    let mut newer = older.clone();
-    newer[0].address = NEW;
-    for sheets in [&[&newer[..]][..], &[&older[1..], &newer]] {
-        let mut chain = Chain::with(&older);
-        sheets.iter().for_each(|sheet| chain.import(&chain.plan(sheet)));
-        let Member { id, address, .. } = older[0].clone();
-        let refusal = BadMembers::Retired(vec![Former { address, id, cause: Cause::Replaced }]);
-        let refused = ImportPlan::between(&chain.register(), &older, Replaced::Refuse);
-        assert_eq!(refused.unwrap_err(), refusal);
-
-        // A leaver's address is not retired, since they may vote with it and come back to it.
-        if sheets.len() == 1 {
-            let (treasury, blind) = (chain.treasury, blind_plan(&chain, &older));
-            chain.call(ANN, treasury.begin_import(&blind));
-            chain.run_all(blind.removals().map(|chunk| (ANN, treasury.load(&chunk))));
-            let adding = treasury.load(&blind.additions().next().unwrap());
-            chain.refuses(ANN, adding, "a retired address");
+fn an_import_of_the_fifth_release_goes_on_after_the_move_only_as_far_as_it_moves_nobody() {
+    let old = [member("ada", OLD, 9), member("ben", BOB, 1), member("cy", CAT, 1)];
+    for adas in [OLD, NEW] {
+        let mut chain = of_release_5(&old);
+        chain.done::<Payment>(ANN, chain.treasury.dividend("d", Amount(11), 3));
+        let (treasury, sheet) = (chain.treasury, [member("ada", adas, 8), member("ben", BOB, 1)]);
+        let import = Import::released(&chain.register(), &sheet, false).unwrap();
+        chain.done::<Summary>(ANN, import.begin(treasury));
+        chain.run_all(import.removals.iter().map(|it| (ANN, treasury.load(it))));
+        chain.sandbox.upgrade();
+        if adas == OLD {
+            chain.run::<()>(ANN, treasury.load(&import.additions[0]));
+        } else {
+            chain.refuses(ANN, treasury.load(&import.additions[0]), "a sheet changes no id");
+            chain.import(&plan(&chain, &[member("ada", OLD, 8), member("ben", BOB, 1)]));
+            chain.amend(&[rekey("ada", NEW)]);
         }
-        chain.import(&plan(&chain, &older));
-        assert_holds(&chain, &older);
+        assert_holds(&chain, &sheet);
+        assert_eq!(chain.statement(marrowgate_treasury::Who::Address(adas)), [("d".into(), 9)]);
     }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
-
-    #[test]
-    fn exactly_the_unused_addresses_that_a_staying_member_gave_up_are_retired(
-        history in prop::collection::vec(sheets(), 2..5),
-    ) {
-        let (mut chain, mut last) = (Chain::empty(), Vec::<Member>::new());
-        let (mut expected, mut held, mut left_with) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        for sheet in history {
-            chain.import(&chain.plan(&sheet));
-            let stays = |old: &&Member| sheet.iter().any(|member| member.id == old.id);
-            expected.extend(last.iter().filter(stays).map(|old| old.address));
-            sheet.iter().for_each(|member| _ = expected.remove(&member.address));
-            let found: BTreeSet<_> = retired(&chain).iter().map(|it| it.address).collect();
-            // A leaver gets theirs again if its next holder goes back. The model tells exactly when.
-            for old in last.iter().filter(|it| left_with.contains(&it.address)) {
-                let goes_back = sheet.iter().any(|it| it.id == old.id && held.contains(&it.address));
-                if goes_back && !found.contains(&old.address) {
-                    expected.remove(&old.address);
-                }
-            }
-            prop_assert_eq!(&found, &expected);
-            left_with.extend(last.iter().filter(|old| !stays(old)).map(|old| old.address));
-            held.extend(last.iter().map(|old| old.address));
-            last = sheet;
-        }
+#[test]
+fn the_largest_batches_of_stated_changes_fit_their_units_and_the_registers_memory() {
+    let members = members(2_001, 64);
+    let next = || members.iter().zip(members.iter().cycle().skip(1));
+    let hashed = |it: &Member| Address(Hash::of(&it.address.0).0);
+    let chain = Chain::with(&members);
+    for changes in [
+        Vec::from_iter(next().map(|(one, other)| rename(&one.id, &other.id))),
+        Vec::from_iter(next().map(|(one, other)| correct(&one.id, other.address))),
+        Vec::from_iter(members.iter().map(|it| rekey(&it.id, hashed(it)))),
+    ] {
+        let mut chain = chain.clone();
+        let action = chain.batch(ANN, changes);
+        let rehearsed: Summary =
+            chain.view(chain.treasury.register, "rehearse", (&action, None::<Address>));
+        assert_eq!(
+            chain.done::<Summary>(ANN, chain.treasury.propose_to_register(&action)),
+            rehearsed
+        );
+        assert_eq!((rehearsed.members, rehearsed.total_shares), (2_001, total_shares(&members)));
+        assert!(chain.members().iter().all(|it| !members.contains(it)));
     }
 }

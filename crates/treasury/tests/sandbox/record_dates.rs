@@ -4,7 +4,7 @@ use marrowgate_treasury::{
     Ballot, Change, Decision, Dividend, Order, Part, Particulars, Payment, PaymentKind, Prospect,
     Row, Standing, Summary, Terms, Who,
 };
-use marrowgate_types::{Address, Amount, Call, Hash, Params, encode};
+use marrowgate_types::{Address, Amount, Call, Hash, encode};
 
 use crate::chain::*;
 
@@ -83,11 +83,14 @@ fn not_even_an_officer_can_give_a_proposals_id_other_rows() {
 }
 
 #[test]
-fn members_who_trade_addresses_in_an_import_each_get_their_own_part() {
+fn members_who_trade_addresses_each_get_their_own_part() {
     let mut chain = board();
     let order = dividend("d", 400);
     chain.propose(chain.paying(&order));
-    let plan = chain.plan(&[member("ann", BOBS, 1), member("bob", OLD, 1)]);
+    let swap = chain.treasury.amend(&[correct("ann", BOBS), correct("bob", OLD)]);
+    chain.propose(swap.clone());
+    chain.done::<Summary>(BOB, swap);
+    let plan = chain.plan(&[member("ann", BOBS, 1), member("cy", CAT, 1)]);
     chain.propose(chain.treasury.begin_import(&plan));
     chain.done::<Summary>(BOB, chain.treasury.begin_import(&plan));
     let mut chunks = chain.treasury.chunks(&plan);
@@ -183,10 +186,9 @@ fn move_everyone_and_pay(id_bytes: usize) {
     let order = dividend(&"d".repeat(64), 1 << 100);
     chain.propose(chain.paying(&order));
     members.iter_mut().for_each(|it| it.address = Address(Hash::of(&encode(&it.address)).0));
-    let plan = chain.plan(&members).fitted(Params::default().first_run_units());
-    chain.propose(chain.treasury.begin_import(&plan));
-    chain.done::<Summary>(BOB, chain.treasury.begin_import(&plan));
-    chain.run_all(chain.treasury.chunks(&plan).map(|call| (ANN, call)));
+    let action = chain.batch(ANN, members.iter().map(|it| rekey(&it.id, it.address)).collect());
+    chain.propose(chain.treasury.propose_to_register(&action));
+    chain.done::<Summary>(BOB, chain.treasury.propose_to_register(&action));
     let paid = chain.done::<Payment>(BOB, chain.paying(&order)).paid;
     assert_eq!(members.iter().map(|it| chain.sandbox.balance(it.address)).sum::<Amount>(), paid);
 }

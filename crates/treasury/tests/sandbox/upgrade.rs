@@ -60,10 +60,12 @@ pub(crate) fn correction(address: Address) -> [Change; 2] {
 #[test]
 fn an_old_member_keeps_their_past_through_later_changes_and_needs_a_link_across_undated_ones() {
     let moving = |id: &str| [Change::Move { id: id.into(), address: NEW }];
-    let (move_first, correct_first) =
-        ([&moving("007")[..], &correction(NEW)], [&correction(OLD)[..], &moving("7")]);
+    let renaming = [rename("007", "7")];
+    let (move_first, rename_first) =
+        ([&moving("007")[..], &renaming], [&renaming[..], &moving("7")]);
+    let correct_first = [&correction(OLD)[..], &moving("7")];
     for (steps, done_before) in
-        [(move_first, 0), (move_first, 1), (correct_first, 0), (correct_first, 1)]
+        [(move_first, 0), (move_first, 1), (rename_first, 0), (correct_first, 1)]
     {
         let mut chain = paid_and_voted();
         steps[..done_before].iter().for_each(|changes| chain.amend(changes));
@@ -89,12 +91,13 @@ fn an_old_leaver_stays_apart_from_a_newcomer_with_their_id() {
     chain.refuses(NEWER, chain.treasury.vote("b", 1), "nobody who was a member");
     chain.refuses(OLD, chain.treasury.vote("b", 1), "this key was retired");
     assert_is_unknown(&mut chain, NEW);
-    chain.amend(&[Change::Add(member("back", NEW, 0)), link("back")]);
+    chain.amend(&[Change::Add(member("back", CAT, 0)), correct("back", NEW), link("back")]);
     assert_is_007(&mut chain, NEW);
 }
 
 #[test]
-fn a_member_whom_a_half_loaded_import_had_taken_out_needs_a_link_at_another_address() {
+fn a_member_whom_a_half_loaded_import_had_taken_out_comes_back_at_their_address_and_is_then_moved()
+{
     let mut chain = paid_and_voted();
     let treasury = chain.treasury;
     let changes = [Change::Remove { id: "007".into() }, Change::Add(member("007", NEW, 90))];
@@ -102,14 +105,15 @@ fn a_member_whom_a_half_loaded_import_had_taken_out_needs_a_link_at_another_addr
     let (revision, root) = (chain.summary().revision, parent_of(&leaves[0], &leaves[1]));
     let input = encode(&RegisterAction::Import { revision, root, chunks: 2 });
     chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
-    for (index, change) in changes.into_iter().enumerate() {
-        let chunk =
-            Chunk { index: index as u32, changes: vec![change], proof: vec![leaves[1 - index]] };
-        chain.run::<()>(ANN, treasury.load(&chunk));
-        chain.sandbox.upgrade();
-    }
-    assert_is_unknown(&mut chain, NEW);
-    chain.amend(&[link("007")]);
+    let [removal, addition] = [0, 1].map(|index| {
+        let (changes, proof) = (vec![changes[index].clone()], vec![leaves[1 - index]]);
+        treasury.load(&Chunk { index: index as u32, changes, proof })
+    });
+    chain.run::<()>(ANN, removal);
+    chain.sandbox.upgrade();
+    chain.refuses(ANN, addition, "a sheet changes no id");
+    chain.import(&chain.plan(&[member("007", OLD, 90), member("bob", BOB, 10)]));
+    chain.amend(&[rekey("007", NEW)]);
     assert_is_007(&mut chain, NEW);
 }
 
@@ -121,7 +125,8 @@ fn an_id_that_is_corrected_in_place_of_a_half_loaded_import_keeps_its_past() {
     chain.call(ANN, treasury.begin_import(&abandoned));
     chain.run_all(treasury.chunks(&abandoned).take(1).map(|chunk| (ANN, chunk)));
     chain.sandbox.upgrade();
-    chain.import(&chain.plan(&[member("7", OLD, 90), member("bob", BOB, 10)]));
+    chain.import(&chain.plan(&kept));
+    chain.amend(&[rename("007", "7")]);
     assert_is_007(&mut chain, OLD);
 }
 
@@ -375,10 +380,12 @@ fn an_approval_that_the_second_releases_last_block_held_is_not_taken_for_a_late_
 #[test]
 fn a_restored_address_does_not_vote_for_an_old_leaver_who_left_with_another() {
     let mut chain = paid_and_voted();
-    chain.import(&chain.plan(&[member("007", NEW, 90), member("bob", BOB, 10)]));
+    chain.import_as_released(&[member("007", NEW, 90), member("bob", BOB, 10)]);
     chain.amend(&[Change::Remove { id: "007".into() }]);
-    chain.sandbox.upgrade();
+    chain.sandbox.go_on_under(marrowgate_types::Rules::FIFTH);
     chain.amend(&[Change::Restore { address: OLD }]);
+    chain.sandbox.upgrade();
+    chain.sandbox.block();
     assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
     chain.refuses(OLD, chain.treasury.vote("b", 1), "it is unknown for whom");
 }
@@ -503,7 +510,7 @@ fn an_old_treasury_runs_the_modules_that_a_new_one_does() {
 fn the_first_release_recorded_a_reused_id_as_it_did_a_change_of_address() {
     let (mut moved, bob) = (paid_and_voted(), member("bob", BOB, 10));
     let mut reused = moved.clone();
-    moved.import(&moved.plan(&[member("007", NEW, 90), bob]));
+    moved.import_as_released(&[member("007", NEW, 90), bob]);
     reused.amend(&[Change::Remove { id: "007".into() }]);
     // Its client retired the address that an id had left, whenever that id came back.
     reused.amend(&[Change::Add(member("007", NEW, 90)), Change::Retire { address: OLD }]);

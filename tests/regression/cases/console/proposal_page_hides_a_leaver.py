@@ -15,8 +15,13 @@ net = Net()
 rows = [(f"m{i}", someone(f"m{i}"), 10 + i) for i in range(30)]
 treasury = net.treasury(sheet(rows))["treasury"]
 ann, _ = net.board(treasury, 2, 2)[0]
-merged = sheet([("m1", someone("new" if CONTROL else "m0"), 21), *rows[2:]])
-proposal = net.json("treasury", "import", treasury, merged, "--yes", "--same-people", key=ann)["proposal"]
+passed = sheet([("m1", someone("m0"), 21), *rows[2:]])
+assert (
+    CONTROL
+    or "a sheet changes none" in net.run("treasury", "import", treasury, passed, "--yes", key=ann).stderr
+)
+merged = sheet([("m1", someone("m1"), 21), *rows[2:]])
+proposal = net.json("treasury", "import", treasury, merged, "--yes", key=ann)["proposal"]
 steps = f"""await open("proposal/{treasury}/{proposal}");
   await page.getByText("Leaving:").waitFor();
   return page.locator('section[aria-label="Rows"]').innerText();"""

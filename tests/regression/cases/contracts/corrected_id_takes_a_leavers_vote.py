@@ -17,8 +17,8 @@ treasury = net.treasury(sheet([("ann", household, 100), bob]))["treasury"]
 net.json(*ballot(treasury, "open", "hall", "Build the hall?"))
 net.json("treasury", "import", treasury, sheet([bob]), "--yes")
 net.json("treasury", "import", treasury, sheet([bob, ("eev", someone("eve"), 1)]), "--yes")
-net.json("treasury", "move", treasury, "eev", household)
+net.json("treasury", "correct", treasury, "eev", household)
 if not CONTROL:
-    net.json("treasury", "import", treasury, sheet([bob, ("eve", household, 1)]), "--yes")
+    net.json("treasury", "rename", treasury, "eev", "eve")
 voted = net.run(*ballot(treasury, "vote", "hall", "yes"), key=key)
 verdict(voted.returncode, "the leaver cannot vote with the key that she left with", "she votes")

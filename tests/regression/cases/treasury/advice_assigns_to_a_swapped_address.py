@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, capture, say, verdict
 from harness.coop import COIN
 from harness.net import Net
+from harness.refunds import correct
 
 net = Net()
 (key, adas), (_, bens) = net.user(), net.user()
@@ -17,22 +18,11 @@ treasury = net.treasury(sheet([("ada", adas, 10), ("ben", bens, 10)]))["treasury
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "cash-out", treasury, 300, key=key)
 ada, ben = (adas, bens) if CONTROL else (bens, adas)
-net.json(
-    "treasury", "import", treasury, sheet([("ada", ada, 11), ("ben", ben, 10)]), "--yes", "--same-people"
-)
+correct(net, treasury, {"ada": ada, "ben": ben})
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
 cancel = ("treasury", "cash-out", treasury, "--cancel", reference)
-if net.run(*cancel, key=key).returncode:
-    net.run("treasury", "bank", "assign", treasury, reference)
-    net.run(
-        "treasury",
-        "bank",
-        "assign",
-        treasury,
-        reference,
-        net.json("treasury", "statement", treasury, "ada")["address"],
-    )
-    net.run(*cancel)
+assert "`bank assign` is gone" in net.run("treasury", "bank", "assign", treasury, reference, bens).stderr
+net.json(*cancel)
 to_ben = net.balance(bens) // COIN - 1000
 say("Ben got", to_ben, "coins")
 verdict(to_ben > 0, "the request that was assigned to Ada was credited to Ben's key", "Ben got nothing")

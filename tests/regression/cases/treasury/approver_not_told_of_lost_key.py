@@ -16,9 +16,9 @@ net = Net()
 rows = [(f"m{i}", someone(f"m{i}"), 10) for i in range(5)]
 old = sheet(rows)
 treasury = net.treasury(old)["treasury"]
-net.json("treasury", "import", treasury, sheet([("m0", someone("new key"), 10), *rows[1:]]), "--same-people")
+net.json("treasury", "rekey", treasury, "m0", someone("new key"))
 a, b = (key for key, _ in net.board(treasury, 3, 2)[:2])
-proposal = net.json("treasury", "import", treasury, old, "--restore", "--same-people", key=a)["proposal"]
+proposal = net.json("treasury", "correct", treasury, "m0", someone("m0"), key=a)["proposal"]
 shown = net.run("treasury", "proposals", treasury).stdout
 done = net.run(
     "treasury", *(["import", treasury, old] if CONTROL else ["approve", treasury, proposal]), key=b

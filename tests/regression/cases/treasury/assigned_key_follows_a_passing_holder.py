@@ -11,12 +11,12 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
-from harness.refunds import refund
+from harness.refunds import correct, refund
 from harness.statements import confirmed
 
 net = Net()
 (key, adas), (_, bens) = net.user(), net.user()
-right, swapped = (sheet([("ada", a, 10), ("ben", b, 10)]) for a, b in [(adas, bens), (bens, adas)])
+right = sheet([("ada", adas, 10), ("ben", bens, 10)])
 treasury = net.treasury(right)["treasury"]
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "cash-out", treasury, 300, key=key)
@@ -24,13 +24,11 @@ details = file("details.csv", "member,name,iban\nada,Ada,NL91ABNA0417164300\n")
 terms = ("--id", "may", "--out", WORK / "may.xml", "--payer", "Co-op", "--iban", "DE89370400440532013000")
 net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms))
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-net.json("treasury", "import", treasury, swapped, "--yes", "--same-people")
 if not CONTROL:
-    net.run("treasury", "bank", "assign", treasury, reference)
-    net.run("treasury", "bank", "assign", treasury, reference, adas)
-net.json("treasury", "import", treasury, right, "--yes", "--same-people", "--restore")
+    correct(net, treasury, {"ada": bens, "ben": adas})
+correct(net, treasury, {"ada": adas, "ben": bens})
 before = [net.balance(it) for it in (adas, bens)]
-refund(net, treasury, reference, adas, is_exported=True)
+refund(net, treasury, reference, is_exported=True)
 to_ada, to_ben = ((net.balance(it) - old) // COIN for it, old in zip((adas, bens), before, strict=True))
 say("Ada got", to_ada, "coins back, and Ben", to_ben)
 assert to_ben > 0 or to_ada == 300

@@ -16,7 +16,7 @@ coop.do("bank offer", "--currency", "EUR")
 for member in 1002, 1001:
     key, account = coop.join(member)
     coop.do("cash-out", 300, "--account", account, key=key)
-coop.do("import", file("today.csv", f"member,address,shares\n1001,,remove\n5001,{account},10\n"), "--changes")
+coop.do("rename", 1001, 5001)
 rows = "member,name,iban\n5001,Ada Obi,NL91ABNA0417164300\n1002,Ben Roy,GB29NWBK60161331926819\n"
 options = ("--id", "may", "--out", WORK / "may.xml", *PAYER, *["--cancel-missing"] * (not CONTROL))
 coop.export(file("details.csv", rows), *options)

@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
+from harness.refunds import correct
 from harness.statements import confirmed
 
 net = Net()
@@ -21,19 +22,21 @@ net.json("treasury", "cash-out", treasury, 300, key=key)
 details = file("details.csv", "member,name,iban\nada,Ada,NL91ABNA0417164300\n")
 terms = ("--id", "may", "--out", WORK / "may.xml", "--payer", "Co-op", "--iban", "DE89370400440532013000")
 net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms))
+net.json("treasury", "rekey", treasury, "ada", new)
 for ben in old, bens:
-    rows = sheet([("ada", new, 10), ("ben", ben, 10)])
-    net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
+    correct(net, treasury, {"ben": ben})
 ann, bob = (it[0] for it in net.board(treasury, 2, 2))
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-net.run("treasury", "bank", "assign", treasury, reference, new, key=ann)
+for officer in ann, bob:
+    net.json("treasury", "rekey", treasury, "--lost", "ada", old, key=officer)
 proposal = net.json("treasury", "bank", "return", treasury, reference, "--id", "returns", key=ann)["proposal"]
 if not CONTROL:
-    net.run("treasury", "bank", "assign", treasury, reference, bens, key=clerk)
+    net.json("treasury", "rekey", treasury, "--lost", "ben", old, key=clerk)
 shown = net.run("treasury", "proposals", treasury, key=bob).stdout
 before = [net.balance(it) for it in (new, bens)]
 net.run("treasury", "approve", treasury, proposal, key=bob)
 to_ada, to_ben = ((net.balance(it) - was) // COIN for it, was in zip((new, bens), before, strict=True))
 say("Ada got", to_ada, "coins back, and Ben", to_ben, "; the proposal names him:", bens in shown)
 net.run("treasury", "statement", treasury, "ada")
+assert to_ben > 0 or to_ada == 300
 verdict(to_ben > 0, "the board approved Ada's return, and the clerk got it", "the clerk did not get it")

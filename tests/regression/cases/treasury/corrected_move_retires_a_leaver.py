@@ -13,7 +13,8 @@ coop.do("dividend", 1800, "--id", "dividend-2026")
 coop.do("bank offer", "--currency", "EUR")
 (ada, adas), bens, (_, new) = coop.join(1001), coop.account(1002), coop.net.user()
 coop.do("import", file("today.csv", "member,shares\n1001,remove\n"), "--changes")
+assert "left" in coop.run("move", 1002, adas).stderr
 for address in [adas, bens, new] if CONTROL else [adas, new, adas, bens, new]:
-    coop.do("move", 1002, address)
+    coop.do("correct", 1002, address)
 asked = coop.run("cash-out", 600, "--account", adas, key=ada)
 verdict(asked.returncode, "undone moves have shut a leaver out", "the leaver can cash out")

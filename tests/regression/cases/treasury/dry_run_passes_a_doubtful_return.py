@@ -12,6 +12,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, verdict
 from harness.coop import file
 from harness.net import Net
+from harness.refunds import WAITS, correct
 from harness.statements import confirmed
 
 net = Net()
@@ -28,13 +29,13 @@ details = file(
 )
 terms = ("--id", "may", "--out", WORK / "may.xml", "--payer", "Co-op", "--iban", "DE89370400440532013000")
 net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms))
-for ben in [bens] if CONTROL else [old, bens]:
-    rows = sheet([("ada", new, 10), ("ben", ben, 10)])
-    net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
+net.json("treasury", "rekey", treasury, "ada", new)
+for ben in [] if CONTROL else [old, bens]:
+    correct(net, treasury, {"ben": ben})
 ann, bob = (it[0] for it in net.board(treasury, 2, 2))
 references = re.findall("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
 proposed = net.attempt("--json", "treasury", "bank", "return", treasury, *references, "--id", "r", key=ann)
-if "in doubt" in proposed.stderr:
+if WAITS in proposed.stderr:
     verdict(False, "the proposal is refused")
 approve = ("treasury", "approve", treasury, capture(r'"proposal": ?"(\w+)"', proposed.stdout))
 planned, done = net.attempt(*approve, "--dry-run", key=bob), net.run(*approve, key=bob)

@@ -14,7 +14,7 @@ adas = coop.account(1001)
 coop.do("dividend", 1800, "--id", "dividend-2026")
 coop.invite(1001, "--expires", "3s")
 wait_for(lambda: not coop.net.attempt(*coop.words("take-back", 1001)).returncode, what="the take-back")
-coop.do("import", file("id.csv", f"member,shares,address\n1001,remove,\n1101,10,{adas}\n"), "--changes")
+coop.do("rename", 1001, 1101)
 coop.do("dividend", 300, "--id", "dividend-2027")
 coop.do("import", file("left.csv", "member,shares\n1101,remove\n"), "--changes")
 

@@ -10,8 +10,7 @@ from harness.case import CONTROL, verdict
 from harness.coop import Coop, file
 
 coop = Coop()
-correction = f"member,shares,address\n1001,remove,\n1101,10,{coop.account(1001)}\n"
-coop.do("import", file("id.csv", correction), "--changes")
+coop.do("rename", 1001, 1101)
 if not CONTROL:
     coop.do("move", 1101, coop.new_key("ada.json")[1])
 assert coop.do("statement", 1001)["member"] == "1101"

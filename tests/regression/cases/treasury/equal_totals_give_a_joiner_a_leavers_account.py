@@ -25,10 +25,10 @@ def sheet(*shares: int) -> tuple[object, ...]:
 coop = Coop()
 ada, adas = coop.join(1001)
 coop.do("import", *sheet(10, 5, 15))
-coop.do("import", *sheet(10, 15, 5))
+mistake = coop.do("import", *sheet(10, 15, 5))["revision"]
 coop.do("import", file("today.csv", "member,shares\n1001,remove\n"), "--changes")
 
-coop.run("import", *sheet(11 if CONTROL else 10, 5, 15), "--restore")
+coop.run("import", *sheet(11 if CONTROL else 10, 5, 15), "--undo", mistake)
 coop.do("dividend", 3000, "--id", "dividend-2027")
 spent = coop.net.run("transfer", coop.net.address(), 900, "--account", adas, key=ada).returncode == 0
 verdict(spent, "a leaver has spent the joiner's dividend", "the joiner is not taken for the leaver")

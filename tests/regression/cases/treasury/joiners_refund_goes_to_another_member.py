@@ -8,9 +8,9 @@ with a wrong address, so that the right one moves her instead of adding her.
 
 from harness.addresses import sheet
 from harness.case import CONTROL, capture, say, verdict
-from harness.coop import COIN, file
+from harness.coop import COIN
 from harness.net import Net
-from harness.refunds import refund
+from harness.refunds import correct, refund
 
 net = Net()
 (key, zoes), (_, adas), (_, bens), (_, typo) = net.user(), net.user(), net.user(), net.user()
@@ -18,17 +18,15 @@ treasury = net.treasury(sheet([("ada", adas, 10), ("ben", bens, 10)]))["treasury
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 
 
-def load(rows: str, *more: str) -> None:
-    path = file("sheet.csv", f"member,address,shares\nada,{adas},10\n{rows}")
-    assert net.run("treasury", "import", treasury, path, "--yes", "--same-people", *more).returncode == 0
-
-
-load(f"ben,{zoes},10\n" + f"zoe,{typo},10\n" * CONTROL)
+correct(net, treasury, {"ben": zoes})
+if CONTROL:
+    net.json("treasury", "import", treasury, sheet([("zoe", typo, 10)]), "--changes")
 net.json("treasury", "cash-out", treasury, 300, key=key)
-load(f"ben,{bens},10\nzoe,{zoes},10\n", "--restore")
+correct(net, treasury, {"ben": bens} | ({"zoe": zoes} if CONTROL else {}))
+net.json("treasury", "import", treasury, sheet([("zoe", zoes, 10)]), "--changes")
 before = [net.balance(it) for it in (zoes, bens)]
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
-refund(net, treasury, reference, zoes)
+refund(net, treasury, reference)
 to_zoe, to_ben = ((net.balance(it) - old) // COIN for it, old in zip((zoes, bens), before, strict=True))
 say("Zoe got", to_zoe, "coins back, and Ben", to_ben)
 assert to_ben > 0 or to_zoe == 300

@@ -20,10 +20,10 @@ def propose(member: str, to: str) -> str:
 
 
 for to in [second] if CONTROL else [second, first, second]:
-    net.json("treasury", "approve", treasury, propose("m", to), key=bob)
+    net.json("treasury", "approve", treasury, propose("m", to), "--yes", key=bob)
 back = propose("m", first)
 net.json("treasury", "approve", treasury, propose("n", someone("n 2")), key=bob)
-is_called_done = net.run("treasury", "approve", treasury, back, key=bob).returncode == 0
+is_called_done = net.run("treasury", "approve", treasury, back, "--yes", key=bob).returncode == 0
 is_back = net.json("treasury", "statement", treasury, "m")["address"] == first
 say("the member is at", "A" if is_back else "B")
 verdict(is_called_done and not is_back, "a move that was not made is called done", "the lapse was reported")

@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict, wait_for
 from harness.coop import COIN, file
 from harness.laggard import Laggard
+from harness.refunds import correct
 from harness.statements import confirmed
 
 link = Laggard()
@@ -21,13 +22,14 @@ net.json("treasury", "cash-out", treasury, 300, key=key)
 details = file("details.csv", "member,name,iban\nada,Ada,NL91ABNA0417164300\n")
 terms = ("--id", "may", "--out", WORK / "may.xml", "--payer", "Co-op", "--iban", "DE89370400440532013000")
 net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms))
+net.json("treasury", "rekey", treasury, "ada", new)
 for ben in old, bens:
-    rows = sheet([("ada", new, 10), ("ben", ben, 10)])
-    net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
+    correct(net, treasury, {"ben": ben})
 ann, bob = (it[0] for it in net.board(treasury, 2, 2))
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-assign, credit = (("treasury", "bank", verb, treasury, reference) for verb in ("assign", "return"))
-net.json(*assign, new, key=ann)
+credit, lost = ("treasury", "bank", "return", treasury, reference), ("treasury", "rekey", treasury, "--lost")
+for officer in ann, bob:
+    net.json(*lost, "ada", old, key=officer)
 proposal = net.json(*credit, "--id", "returns", key=ann)["proposal"]
 assert net.reach(net.height(), 1)
 assert 'for "ada"' in net.run("treasury", "proposals", treasury, key=bob).stdout
@@ -37,7 +39,7 @@ assert "is unknown" in held.stderr, "the follower must hold the approval"
 late = capture(r"\b([0-9a-f]{64})\b", held.stderr)
 net.kill(1)
 link.cut = False
-net.json(*assign, bens, key=ann)
+assert net.json(*lost, "ben", old, key=ann)["decision"] == "pending"
 net.run(*credit, "--id", "other" if CONTROL else "returns", key=ann)
 net.start(1)
 wait_for(lambda: net.status(late) not in (None, "pending"))

@@ -10,6 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, capture, say, verdict, wait_for
 from harness.coop import COIN
 from harness.laggard import Laggard
+from harness.refunds import correct
 
 link = Laggard()
 net = link.net
@@ -17,24 +18,24 @@ net = link.net
 treasury = net.treasury(sheet([("ada", old, 10), ("ben", bens, 10)]))["treasury"]
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "cash-out", treasury, 300, key=key)
+net.json("treasury", "rekey", treasury, "ada", new)
 for ben in old, bens:
-    rows = sheet([("ada", new, 10), ("ben", ben, 10)])
-    net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
+    correct(net, treasury, {"ben": ben})
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
-assign = ("treasury", "bank", "assign", treasury, reference)
+lost = ("treasury", "rekey", treasury, "--lost")
 assert net.reach(net.height(), 1)
-held = net.run(*assign, bens, "--timeout", "4s", api=link.api_that_cuts())
+held = net.run(*lost, "ben", old, "--timeout", "4s", api=link.api_that_cuts())
 assert "is unknown" in held.stderr, "the follower must hold the assignment"
 late = capture(r"\b([0-9a-f]{64})\b", held.stderr)
 net.kill(1)
 link.cut = False
 if not CONTROL:
-    assert net.run(*assign, new).returncode == 0
+    assert net.run(*lost, "ada", old).returncode == 0
 net.start(1)
 wait_for(lambda: net.status(late) not in (None, "pending"))
 say("the late assignment has", net.ended(late)["status"])
 if CONTROL:
-    assert net.run(*assign, new).returncode == 0
-net.run("treasury", "cash-out", treasury, "--cancel", reference)
+    assert net.run(*lost, "ada", old).returncode == 0
+net.json("treasury", "cash-out", treasury, "--cancel", reference)
 to_ben = net.balance(bens) // COIN - 1000
 verdict(to_ben > 0, "the corrected assignment is back, and Ben got Ada's refund", "the correction stands")

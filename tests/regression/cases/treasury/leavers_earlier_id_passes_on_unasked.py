@@ -13,8 +13,7 @@ adas, last_id = coop.account(1001), 1001 if CONTROL else 2001
 registrar, registrars = coop.net.officer()
 coop.do("appoint", registrars, "--registrar", "--changes-a-day", 100, "--shares-a-day", 5000)
 if not CONTROL:
-    sheet = file("all.csv", head + f"2001,10,{adas}\n1002,10,\n")
-    coop.do("import", sheet, "--members", 2, "--total-shares", 20, "--yes")
+    coop.do("rename", 1001, 2001)
 coop.do("import", file("left.csv", head + f"{last_id},remove,\n"), "--changes", "--yes")
 joining = coop.do("import", file("zed.csv", head + "1001,5,new\n"), "--changes", key=registrar)
 assert joining["decision"] == "pending"

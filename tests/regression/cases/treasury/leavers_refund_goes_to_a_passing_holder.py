@@ -7,7 +7,7 @@ in. The treasurer imports the right sheet with `--restore`, and cancels the requ
 
 from harness.case import CONTROL, capture, verdict
 from harness.coop import Coop, file
-from harness.refunds import refund
+from harness.refunds import correct, refund
 
 coop = Coop()
 coop.do("dividend", 1800, "--id", "dividend-2026")
@@ -16,18 +16,10 @@ coop.do("bank offer", "--currency", "EUR")
 coop.do("import", file("today.csv", "member,shares\n1001,remove\n"), "--changes")
 
 
-def give_ben(address: str, *more: str) -> None:
-    rows = file("sheet.csv", f"member,address,shares\n1002,{address},10\n1003,,10\n")
-    if CONTROL:
-        coop.do("move", 1002, address)
-    else:
-        coop.do("import", rows, "--yes", "--same-people", *more)
-
-
-give_ben(adas)
+correct(coop.net, coop.at, {"1002": bens if CONTROL else adas})
 coop.do("cash-out", 600, "--account", adas, key=ada)
-give_ben(bens, "--restore")
+correct(coop.net, coop.at, {"1002": bens})
 reference = capture(r"([0-9A-F]{8}-1)\b", coop.run("bank list").stdout)
-refund(coop.net, coop.at, reference, adas)
+refund(coop.net, coop.at, reference)
 assert coop.coins(bens) > 600 or coop.coins(adas) == 600
 verdict(coop.coins(bens) > 600, "Ada's cancelled cash-out was credited to Ben", "it was credited to Ada")

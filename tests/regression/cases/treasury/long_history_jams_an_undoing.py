@@ -7,7 +7,7 @@ half loaded. With --control the mistaken addresses have never been anyone's.
 """
 
 from harness.addresses import sheet, someone
-from harness.case import CONTROL, say, verdict
+from harness.case import CONTROL, verdict
 from harness.net import Net
 
 net = Net(block_time="100ms")
@@ -16,12 +16,11 @@ right = [(id, someone(id), 10) for id in ids]
 leavers = [(f"old-{id}", someone(f"old-{id}"), 10) for id in ids]
 faulty = [(id, someone(f"old-{id}"), 10) for id in ids]
 treasury = net.treasury(sheet(right + leavers * (not CONTROL)))["treasury"]
-load = ("treasury", "import", treasury, "--yes", "--same-people", "--restore")
-net.json(*load, sheet(right))
-for count in range(1, 9):
-    net.json(*load, sheet(faulty))
-    if net.attempt(*load, sheet(right)).returncode:
-        say("undoing", count, "failed, and resuming says:", net.attempt(*load, sheet(right)).stderr[-90:])
+net.json("treasury", "import", treasury, sheet(right), "--yes")
+assert net.attempt("treasury", "import", treasury, sheet(faulty), "--yes").returncode
+slip, undo = ([word for id, address, _ in rows for word in (id, address)] for rows in (faulty, right))
+for _ in range(8):
+    net.json("treasury", "correct", treasury, *slip)
+    if is_stuck := net.attempt("treasury", "correct", treasury, *undo).returncode:
         break
-is_stuck = net.json("treasury", "show", treasury)["half_loaded"]
 verdict(is_stuck, "the right sheet leaves the register half loaded", "every undoing is loaded")

@@ -7,8 +7,9 @@ has 5,000, so it passes. Here a clerk has proposed 260 small payments. With --co
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.addresses import sheet
-from harness.case import CONTROL, capture, verdict
+from harness.case import CONTROL, verdict
 from harness.net import Net
+from harness.refunds import correct
 
 net = Net(block_time="100ms")
 (key, old), (_, new), (clerk, bens) = net.user(), net.user(), net.officer()
@@ -16,13 +17,12 @@ treasury = net.treasury(sheet([("ada", old, 10), ("ben", bens, 10)]))["treasury"
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "appoint", treasury, bens, "--clerk")
 net.json("treasury", "cash-out", treasury, 300, key=key)
+net.json("treasury", "rekey", treasury, "ada", new)
 for ben in old, bens:
-    rows = sheet([("ada", new, 10), ("ben", ben, 10)])
-    net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
+    correct(net, treasury, {"ben": ben})
 withdraw, count = ("treasury", "withdraw", treasury, bens), 20 if CONTROL else 260
 with ThreadPoolExecutor(8) as pool:
     list(pool.map(lambda i: net.json(*withdraw, 1 + i, "--id", f"w{i}", key=clerk), range(count)))
-reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
-assigned = net.run("treasury", "bank", "assign", treasury, reference, new)
+assigned = net.run("treasury", "rekey", treasury, "--lost", "ada", old)
 assert assigned.returncode == 0 or "units" in assigned.stderr
 verdict(assigned.returncode, "the assignment ran out of units", "it is assigned")

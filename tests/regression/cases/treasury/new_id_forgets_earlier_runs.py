@@ -18,8 +18,7 @@ key, account = coop.join(1001)
 coop.do("cash-out", 100, "--account", account, key=key)
 details = file("details.csv", f"member,name,iban\n1001,Ada Obi,{ADAS}\n")
 assert coop.export(details, "--id", "may", "--out", WORK / "may.xml", *PAYER).returncode == 0
-rows = f"member,address,shares\n1001,,remove\n5001,{account},10\n"
-coop.do("import", file("today.csv", rows), "--changes")
+coop.do("rename", 1001, 5001)
 coop.do("cash-out", 200, "--account", account, key=key)
 row = f"Ada Obi,{ADAS}" if CONTROL else f"Ben Roy,{STRANGERS}"
 details.write_text(f"member,name,iban\n5001,{row}\n")

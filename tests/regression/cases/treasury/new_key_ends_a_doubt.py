@@ -19,13 +19,12 @@ net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "move", treasury, "ben", adas)
 net.json("treasury", "cash-out", treasury, 300, key=key)
 net.json("treasury", "move", treasury, "ben", bens)
-net.run("treasury", "move", treasury, "ada", adas)
+net.json("treasury", "move", treasury, "ada", adas)
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
-net.run("treasury", "cash-out", treasury, "--cancel", reference, key=key)
 if not CONTROL:
     net.json("treasury", "move", treasury, "ben", bens_new)
 before = net.balance(adas)
-refund(net, treasury, reference, adas)
+refund(net, treasury, reference)
 to_ada, to_ben = (
     (net.balance(adas) - before) // COIN,
     (net.balance(bens) + net.balance(bens_new)) // COIN - 2000,

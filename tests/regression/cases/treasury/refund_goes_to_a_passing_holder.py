@@ -10,7 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
-from harness.refunds import refund
+from harness.refunds import correct, refund
 from harness.statements import confirmed
 
 net = Net()
@@ -23,18 +23,11 @@ terms = ("--id", "may", "--out", WORK / "may.xml", "--payer", "Co-op", "--iban",
 net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms))
 
 
-def load(ben: str, *more: str) -> None:
-    rows = file("sheet.csv", f"member,address,shares\nada,{new},10\nben,{ben},10\n")
-    assert net.run("treasury", "import", treasury, rows, "--yes", "--same-people", *more).returncode == 0
-
-
-if CONTROL:
-    load(bens)
-else:
-    load(old)
-    load(bens, "--restore")
+net.json("treasury", "rekey", treasury, "ada", new)
+for address in [] if CONTROL else [old, bens]:
+    correct(net, treasury, {"ben": address})
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-refund(net, treasury, reference, new, is_exported=True, is_certain=CONTROL)
+refund(net, treasury, reference, is_exported=True, lost=None if CONTROL else ("ada", old))
 net.run("treasury", "statement", treasury, "ada")
 ada, ben = (net.balance(it) // COIN - 1000 for it in (new, bens))
 say("Ada got", ada, "coins back, and Ben", ben)

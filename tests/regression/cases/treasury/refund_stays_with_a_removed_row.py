@@ -21,11 +21,14 @@ net.json("treasury", "cash-out", treasury, 300, key=key)
 details = file("details.csv", "member,name,iban\nada,Ada,NL91ABNA0417164300\n")
 terms = ("--id", "may", "--out", WORK / "may.xml", "--payer", "Co-op", "--iban", "DE89370400440532013000")
 net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms))
-for more in [""] if CONTROL else [f"ada (old),{old},10\n", ""]:
-    rows = file("sheet.csv", f"member,address,shares\nada,{new},10\nben,{bens},10\n{more}")
-    assert net.run("treasury", "import", treasury, rows, "--yes", "--same-people").returncode == 0
+rows = [("ada", new, 10), ("ben", bens, 10)]
+slip = ("treasury", "import", treasury, sheet([*rows, ("ada (old)", old, 10)]), "--yes")
+assert CONTROL or net.run(*slip).returncode
+net.json("treasury", "rekey", treasury, "ada", new)
+assert CONTROL or "was retired" in net.run(*slip).stderr
+net.json("treasury", "import", treasury, sheet(rows))
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-refund(net, treasury, reference, new, is_exported=True, is_certain=CONTROL)
+refund(net, treasury, reference, is_exported=True)
 net.run("treasury", "statement", treasury, "ada")
 say("her new key has", net.balance(new) // COIN, "and the lost one", net.balance(old) // COIN)
 verdict(net.balance(new) < 1300 * COIN, "the return went to the lost key", "it went to her new key")

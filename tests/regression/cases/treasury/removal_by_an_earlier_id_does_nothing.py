@@ -8,7 +8,7 @@ from harness.coop import Coop, file
 
 coop = Coop()
 adas = coop.account(1001)
-coop.do("import", file("may.csv", f"member,shares,address\n1001,remove,\n1010,10,{adas}\n"), "--changes")
+coop.do("rename", 1001, 1010)
 june = file("june.csv", f"member,shares\n{1010 if CONTROL else 1001},remove\n")
 removed = coop.run("import", june, "--changes")
 coop.do("dividend", 1800, "--id", "dividend-2027")

@@ -10,7 +10,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, WORK, capture, say, verdict
 from harness.coop import COIN, file
 from harness.net import Net
-from harness.refunds import refund
+from harness.refunds import correct, refund
 from harness.statements import confirmed
 
 net = Net()
@@ -23,10 +23,9 @@ terms = ("--id", "may", "--out", WORK / "may.xml", "--payer", "Co-op", "--iban",
 net.json(*confirmed(net, "treasury", "bank", "export", treasury, details, *terms))
 last, faulty, right = (old, bens), (new, old), (new, bens)
 for ada, ben in [faulty, last, right] if CONTROL else [faulty, last, faulty, right]:
-    rows = file("sheet.csv", f"member,address,shares\nada,{ada},10\nben,{ben},10\n")
-    net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
+    correct(net, treasury, {"ada": ada, "ben": ben})
 reference = capture("<EndToEndId>(.*?)<", (WORK / "may.xml").read_text())
-refund(net, treasury, reference, new, is_exported=True)
+refund(net, treasury, reference, is_exported=True, lost=("ada", old))
 to_ada, to_ben = (net.balance(it) // COIN - 1000 for it in (new, bens))
 say("Ada got", to_ada, "coins back, and Ben", to_ben)
 assert to_ben > 0 or to_ada == 300

@@ -13,8 +13,18 @@ coop = Coop(members=50)
 accounts = {it["member"]: it["address"] for it in coop.table("dividend", 1, "--dry-run")}
 if CONTROL:
     file("members.csv", "member,address,shares\n" + "".join(f"{id},{at},10\n" for id, at in accounts.items()))
-coop.do("import", file("today.csv", "member,shares\n1001,25\n"), "--yes")
-undo = coop.run("import", WORK / "members.csv", "--restore", "--members", 50, "--total-shares", 500, "--yes")
+mistake = coop.do("import", file("today.csv", "member,shares\n1001,25\n"), "--yes")
+undo = coop.run(
+    "import",
+    WORK / "members.csv",
+    "--undo",
+    mistake["revision"],
+    "--members",
+    50,
+    "--total-shares",
+    500,
+    "--yes",
+)
 said = undo.stderr + coop.run("statement", 1050).stdout
 say("the register has", coop.do("show")["members"], "of 50 members")
 verdict(

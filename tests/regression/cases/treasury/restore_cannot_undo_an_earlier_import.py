@@ -16,7 +16,7 @@ def sheet(shares: list[int]) -> tuple[object, ...]:
 
 
 coop = Coop(3000)
-coop.do("import", *sheet([10] * 1000))
+mistake = coop.do("import", *sheet([10] * 1000))["revision"]
 coop.do("import", *sheet([11] + [10] * 999), *["--changes"] * CONTROL)
-undone = coop.run("import", *sheet([11] + [10] * 2999), "--restore", "--same-people")
+undone = coop.run("import", *sheet([11] + [10] * 2999), "--undo", mistake)
 verdict(undone.returncode, "the mistaken import cannot be undone as the manual says", "it is undone")

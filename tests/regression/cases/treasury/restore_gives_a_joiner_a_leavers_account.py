@@ -12,10 +12,11 @@ ada, adas = coop.join(1001)
 coop.do("import", file("today.csv", "member,shares\n1001,remove\n"), "--changes")
 coop.do("dividend", 100, "--id", "dividend-2026")
 
-if not CONTROL:
-    coop.do("import", file("cut.csv", "member,shares\n1002,10\n"))
+undo = (
+    [] if CONTROL else ["--undo", coop.do("import", file("cut.csv", "member,shares\n1002,10\n"))["revision"]]
+)
 right = (file("right.csv", "member,shares\n1002,10\n1003,10\n1001,80\n"), "--members", 3, "--yes")
-coop.run("import", *right, "--total-shares", 100, *([] if CONTROL else ["--restore"]))
+coop.run("import", *right, "--total-shares", 100, *undo)
 coop.do("dividend", 1000, "--id", "dividend-2027")
 say("Ada has", coop.coins(adas))
 spent = coop.net.run("transfer", coop.net.address(), 800, "--account", adas, key=ada).returncode == 0

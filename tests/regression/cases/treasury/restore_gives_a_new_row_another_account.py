@@ -25,7 +25,7 @@ assert not load(rows)
 _, zoes = coop.join(1004)
 assert not load(rows) and coop.account(1004) == zoes
 assert not load(rows[:2])
-if load([*rows[:3], "1004,10,"] if CONTROL else rows, "--restore", "--same-people"):
+if load([*rows[:3], "1004,10,"] if CONTROL else rows, "--undo", str(coop.do("show")["revision"])):
     verdict(False, "the command asks who is meant")
 coop.do("dividend", 400, "--id", "dividend-2027")
 verdict(

@@ -16,10 +16,12 @@ old = sheet([*others, ("7", lost, 10)])
 treasury = net.treasury(old)["treasury"]
 if not CONTROL:
     net.json("treasury", "import", treasury, sheet(others))
-net.json("treasury", "import", treasury, sheet([*others, ("7", someone("new"), 10)]), "--same-people")
+    net.json("treasury", "import", treasury, sheet([*others, ("7", someone("new"), 10)]))
+else:
+    net.json("treasury", "rekey", treasury, "7", someone("new"))
 (ann, _), (bob, _) = net.board(treasury, 2, 2)
-assert "was retired" in net.run("treasury", "import", treasury, old, key=ann).stderr
-proposal = net.json("treasury", "import", treasury, old, "--restore", "--same-people", key=ann)["proposal"]
+assert "`treasury correct`" in net.run("treasury", "import", treasury, old, key=ann).stderr
+proposal = net.json("treasury", "correct", treasury, "7", lost, key=ann)["proposal"]
 net.run("treasury", "approve", treasury, proposal, key=bob)
 for officer in (ann, bob):
     net.json("treasury", "dividend", treasury, 210, "--id", "q1", key=officer)

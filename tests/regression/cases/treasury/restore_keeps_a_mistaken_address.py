@@ -13,11 +13,9 @@ coop = Coop()
 rows = "".join(f"{id},10,{coop.account(id) if CONTROL else ''}\n" for id in (1001, 1002, 1003))
 _, adas_new = coop.new_key("ada.json")
 mistake = file("today.csv", f"member,shares,address\n1002,,{adas_new}\n1003,remove,\n")
-coop.do("import", mistake, "--changes", "--same-people")
-
+assert "a sheet changes none" in coop.run("import", mistake, "--changes").stderr
+removal = coop.do("import", file("today.csv", "member,shares\n1003,remove\n"), "--changes")["revision"]
 right = file("all.csv", "member,shares,address\n" + rows)
-undone = coop.run("import", right, "--restore", "--same-people", "--members", 3, "--total-shares", 30)
-if not CONTROL and (undone.returncode or '"1002"' in undone.stderr + undone.stdout):
-    verdict(False, "the command points out Ben's address")
+coop.do("import", right, "--undo", removal, "--members", 3, "--total-shares", 30)
 coop.do("dividend", 300, "--id", "dividend-2027")
 verdict(coop.coins(adas_new), "after the undoing, a dividend went to the mistaken address", "Ben was paid")

@@ -9,22 +9,20 @@ from harness.coop import Coop, file
 
 
 def sheet(rows: str, shares: int) -> tuple[object, ...]:
-    totals = ("--members", len(rows.split()), "--total-shares", shares, "--yes", "--same-people")
+    totals = ("--members", len(rows.split()), "--total-shares", shares, "--yes")
     return (file("sheet.csv", "member,address,shares\n" + rows.replace(" ", "\n")), *totals)
 
 
 coop = Coop()
 (ada, adas), (_, right), (_, wrong) = coop.join(1001), coop.net.officer(), coop.net.officer()
-coop.do("import", *sheet(f"1001,,10 1002,{right},10 1003,,10", 30))
+coop.do("rekey", 1002, right)
 leaving = (file("today.csv", "member,shares\n1001,remove\n"), "--changes")
 if CONTROL:
     coop.do("import", *leaving)
-    coop.do("import", *sheet(f"1002,{wrong},10 1003,,10", 20))
-else:
-    coop.do("import", *sheet(f"1001,,10 1002,{wrong},10 1003,,10", 30))
-    coop.do("import", *leaving)
-
-coop.run("import", *sheet(f"1001,,80 1002,{right},10 1003,,10", 100), "--restore")
+mistake = coop.do("rekey", 1002, wrong)["revision"]
+coop.do("import", *leaving)
+coop.do("correct", 1002, right)
+coop.run("import", *sheet(f"1001,,80 1002,{right},10 1003,,10", 100), "--undo", mistake)
 coop.do("dividend", 1000, "--id", "dividend-2027")
 spent = coop.net.run("transfer", coop.net.address(), 800, "--account", adas, key=ada).returncode == 0
 verdict(spent, "a leaver has spent the joiner's dividend", "the joiner is not taken for the leaver")

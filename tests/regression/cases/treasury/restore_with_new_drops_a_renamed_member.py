@@ -12,11 +12,17 @@ coop, head = Coop(2), "member,shares,address\n"
 coop.do("import", file("joins.csv", head + "1003,80,new\n"), "--changes", "--yes")
 _, adas = coop.join(1003)
 others, totals = head + "1001,10,\n1002,10,\n", ("--members", 3, "--total-shares", 100)
-coop.do("import", file("wrong.csv", others + f"1030,80,{adas}\n"), *totals, "--yes")
+assert (
+    "`treasury rename`"
+    in coop.run("import", file("wrong.csv", others + f"1030,80,{adas}\n"), *totals, "--yes").stderr
+)
+mistake = coop.do("rename", 1003, 1030)["revision"]
 
 right = file("all.csv", others + f"1003,80,{'' if CONTROL else 'new'}\n")
-if coop.run("import", right, "--restore", *totals, "--yes").returncode:
-    verdict(False, "the command asks who is meant")
+if "is an earlier id" in coop.run("import", right, *totals, "--yes").stderr:
+    assert coop.run("import", right, "--undo", mistake, *totals, "--yes").returncode
+    coop.do("rename", 1030, 1003)
+    coop.do("import", right, *totals)
 coop.do("dividend", 1000, "--id", "dividend-2027")
 verdict(
     coop.coins(adas) < 800, "after the undoing, Ada's dividend went to an unclaimed account", "Ada was paid"

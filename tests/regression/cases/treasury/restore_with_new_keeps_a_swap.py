@@ -13,11 +13,9 @@ coop, head = Coop(1), "member,shares,address\n"
 coop.do("import", file("joins.csv", head + "1002,10,new\n1003,80,new\n"), "--changes", "--yes")
 adas, bens = coop.account(1002), coop.account(1003)
 mistake = file("today.csv", head + f"1002,,{bens}\n1003,,{adas}\n1001,remove,\n")
-coop.do("import", mistake, "--changes", "--same-people", "--yes")
-
+assert "a sheet changes none" in coop.run("import", mistake, "--changes", "--yes").stderr
 cell = "" if CONTROL else "new"
 right = file("all.csv", head + f"1001,10,\n1002,10,{cell}\n1003,80,{cell}\n")
-if coop.run("import", right, "--restore", "--members", 3, "--total-shares", 100).returncode:
-    verdict(False, "the command asks for their addresses")
+coop.do("import", right, "--members", 3, "--total-shares", 100)
 coop.do("dividend", 1000, "--id", "dividend-2027")
 verdict(coop.coins(adas) == 800, "after the undoing, Ben's dividend went to Ada", "each was paid their own")

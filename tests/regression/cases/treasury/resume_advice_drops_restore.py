@@ -10,18 +10,18 @@ from harness.coop import Coop, file
 
 coop = Coop(3000)
 net = coop.net
-coop.do("import", file("cut.csv", "member,shares\n1001,10\n"), "--yes")
+undo = ["--undo", coop.do("import", file("cut.csv", "member,shares\n1001,10\n"), "--yes")["revision"]]
 ann, anns = net.officer(1)
 coop.do("officers", anns, "--threshold", 1)
 net.json("transfer", net.address(), "0.99", key=ann)
 
 right = file("right.csv", "member,shares\n" + "".join(f"{1001 + i},10\n" for i in range(3000)))
-words = coop.words("import", right, "--members", 3000, "--total-shares", 30_000, "--restore", "--yes")
+words = coop.words("import", right, "--members", 3000, "--total-shares", 30_000, *undo, "--yes")
 advice = capture(r"resume with `marrowgate (.*?)`", net.attempt(*words, key=ann).stderr)
 net.json("transfer", anns, 100)
 assert coop.do("show")["half_loaded"]
 
-net.run(*shlex.split(advice), *["--restore"] * (CONTROL and "--restore" not in advice), key=ann)
+net.run(*shlex.split(advice), *undo * (CONTROL and "--undo" not in advice), key=ann)
 shown = coop.do("show")
 say("the register has", shown["members"], "members")
 verdict(shown["half_loaded"], "the advised command does not resume the import", "the import is resumed")

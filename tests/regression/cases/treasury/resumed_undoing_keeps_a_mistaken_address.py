@@ -5,39 +5,25 @@ a stranger's address in the first member's row. Ann's coins for fees run out whi
 the mistake, and imports the right sheet with --restore. All that is left to load is the same in both, so the
 command takes it for a resumption and skips the check for rows that would keep a mistaken address. The next
 dividend goes to the stranger. With --control she first finishes the faulty import.
+
+No sheet can change an address now, so this shows that the faulty one is refused before any of it loads.
 """
 
 from harness.addresses import someone
 from harness.case import CONTROL, verdict
 from harness.coop import Coop, file
 
-COUNT = 3010
-coop = Coop(10, block_time="100ms")
-net = coop.net
-ann, anns = net.officer(1)
-coop.do("officers", anns, "--threshold", 1)
-net.json("transfer", net.address(), "0.97", key=ann)
-
-# Rows are added in the order of their addresses, and this one is among the lowest.
-stranger = next(it for it in (someone(str(i)) for i in range(10**5)) if it.startswith("mg1qq"))
-ids = range(1001, 1001 + COUNT)
-cells = {id: "new" if id > 1010 else "" for id in ids}
-terms = ("--yes", "--same-people", "--members", COUNT, "--total-shares", 10 * COUNT)
-faulty, right = (
-    file(name, "member,shares,address\n" + "".join(f"{id},10,{cell}\n" for id, cell in rows.items()))
-    for name, rows in [("faulty.csv", cells | {1001: stranger}), ("right.csv", cells)]
+coop, ids = Coop(3010), range(1001, 1001 + 3010)
+wrong = {} if CONTROL else {id: someone(str(id)) for id in ids[:1]}
+rows = "".join(f"{id},11,{wrong.get(id, '')}\n" for id in ids)
+terms = ("--yes", "--members", len(ids), "--total-shares", 11 * len(ids))
+done = coop.run("import", file("faulty.csv", "member,shares,address\n" + rows), *terms)
+assert not coop.do("show")["half_loaded"] and (
+    CONTROL or not done.returncode or "a sheet changes none" in done.stderr
 )
-while coop.do("statement", 1001).get("address") != stranger:
-    net.json("transfer", anns, "0.03")
-    net.attempt(*coop.words("import", faulty, *terms), key=ann)
-net.json("transfer", anns, 100)
-assert coop.do("show")["half_loaded"]
-if CONTROL:
-    coop.do("import", faulty, *terms, key=ann)
-
-undone = coop.run("import", right, "--restore", *terms, key=ann)
-if undone.returncode:
-    assert "an import has moved" in undone.stderr
-    verdict(False, "the command points out the mistaken address")
-coop.do("dividend", COUNT, "--id", "dividend-2027", key=ann)
-verdict(net.balance(stranger), "after the undoing, a dividend went to the mistaken address", "she was paid")
+coop.do("dividend", len(ids), "--id", "dividend-2027")
+verdict(
+    any(map(coop.coins, wrong.values())),
+    "after the undoing, a dividend went to the mistaken address",
+    "the members were paid",
+)

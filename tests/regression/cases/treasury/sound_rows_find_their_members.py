@@ -14,12 +14,12 @@ coop.run("pay", refund, "--id", "refund", "--rows", 1, "--total", 50)
 if coop.coins(coop.account(1001)) != 50:
     wrong.append("a list")
 
-coop.do("import", file("cut.csv", "member,shares\n1001,10\n1002,10\n"))
+mistake = coop.do("import", file("cut.csv", "member,shares\n1001,10\n1002,10\n"))["revision"]
 coop.do("import", file("today.csv", "member,shares\n1002,20\n"), "--changes")
 right = file("right.csv", "member,shares\n1001,10\n1002,20\n1003,10\n")
-undo = ("import", right, "--members", 3, "--total-shares", 40, "--restore", "--yes")
-assert "--same-people" in coop.run(*undo).stderr
-if coop.run(*undo, "--same-people").returncode or coop.account(1003) != third:
+undo = ("import", right, "--members", 3, "--total-shares", 40, "--yes")
+assert f"add --undo {mistake}" in coop.run(*undo).stderr
+if coop.run(*undo, "--undo", mistake).returncode or coop.account(1003) != third:
     wrong.append("an undoing")
 
 clerk, address = net.officer()

@@ -8,7 +8,7 @@ from harness.addresses import sheet
 from harness.case import CONTROL, capture, verdict
 from harness.coop import COIN, file
 from harness.net import Net
-from harness.refunds import refund
+from harness.refunds import is_refused, refund
 
 net = Net()
 (key, old), (_, new), (_, bens) = net.user(), net.user(), net.user()
@@ -16,7 +16,10 @@ treasury = net.treasury(sheet([("ada", old, 10), ("ben", bens, 10)]))["treasury"
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "cash-out", treasury, 300, key=key)
 rows = file("sheet.csv", f"member,address,shares\nada,{new},10\nben,{bens if CONTROL else old},10\n")
-net.json("treasury", "import", treasury, rows, "--yes", "--same-people")
+assert net.run("treasury", "import", treasury, rows, "--yes").returncode
+net.json("treasury", "rekey", treasury, "ada", new)
+assert CONTROL or is_refused(net, treasury, {"ben": old})
+assert CONTROL or net.run("treasury", "rekey", treasury, "ben", old).returncode
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
-refund(net, treasury, reference, new, is_certain=CONTROL)
+refund(net, treasury, reference)
 verdict(net.balance(new) < 1300 * COIN, "the refund went to the lost key", "it went to her new key")

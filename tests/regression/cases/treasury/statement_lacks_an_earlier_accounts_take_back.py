@@ -6,7 +6,7 @@ With --control the id stays.
 import time
 
 from harness.case import CONTROL, verdict
-from harness.coop import Coop, file
+from harness.coop import Coop
 
 coop = Coop()
 coop.do("dividend", 900, "--id", "dividend-2026")
@@ -16,6 +16,5 @@ coop.do("take-back", 1001)
 coop.do("move", 1001, coop.new_key("ada.json")[1])
 member = 1001 if CONTROL else 1101
 if not CONTROL:
-    correction = f"member,shares,address\n1001,remove,\n1101,10,{coop.account(1001)}\n"
-    coop.do("import", file("id.csv", correction), "--changes")
+    coop.do("rename", 1001, 1101)
 verdict(not coop.do("statement", member).get("taken_back"), "the statement lacks the take-back", "it has it")

@@ -9,14 +9,15 @@ had her address.
 from harness.addresses import sheet
 from harness.case import CONTROL, verdict
 from harness.net import Net
+from harness.refunds import correct
 
 net = Net()
 (_, adas), (_, bens), (key, leas) = net.user(), net.user(), net.user()
 treasury = net.treasury(sheet([("ada", adas, 10), ("ben", bens, 10), ("lea", leas, 10)]))["treasury"]
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 right, first, second = (adas, bens), (leas, bens), (adas, leas)
-for ada, ben in [right, *[first] * (not CONTROL), second, right, second, right]:
-    rows = sheet([("ada", ada, 10), ("ben", ben, 10)])
-    net.json("treasury", "import", treasury, rows, "--yes", "--same-people", "--restore")
+net.json("treasury", "import", treasury, sheet([("ada", adas, 10), ("ben", bens, 10)]))
+for ada, ben in [*[first] * (not CONTROL), second, right, second, right]:
+    correct(net, treasury, {"ada": ada, "ben": ben})
 asked = net.run("treasury", "cash-out", treasury, 300, key=key)
 verdict(asked.returncode, "the leaver's address is still retired", "it is hers again")

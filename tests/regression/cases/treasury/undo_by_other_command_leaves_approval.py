@@ -24,12 +24,9 @@ def pays_the_wrong_address(is_by_move: bool) -> bool:
         if by_move:
             return ("treasury", "move", treasury, member, to)
         return (
-            "treasury",
-            "import",
-            treasury,
-            sheet([(member, to, shares), *rows[1:]]),
-            "--yes",
-            "--same-people",
+            ("treasury", "correct", treasury, member, to)
+            if to == wrong
+            else ("treasury", "import", treasury, sheet(rows))
         )
 
     net.json(*change(is_by_move, wrong), key=ann)

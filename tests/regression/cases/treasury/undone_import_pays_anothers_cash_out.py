@@ -7,6 +7,7 @@ export` raises no doubt, and pays Ben. With --control she asks after the undoing
 
 from harness.case import CONTROL, WORK, say, verdict
 from harness.coop import Coop, file
+from harness.refunds import correct
 
 ADAS, BENS = "NL91ABNA0417164300", "AT611904300234573201"
 
@@ -16,16 +17,11 @@ coop.do("bank offer", "--currency", "EUR")
 (key, ada), ben = coop.join(1001), coop.account(1002)
 
 
-def load(first: str, second: str, *more: str) -> None:
-    rows = f"member,address,shares\n1001,{first},10\n1002,{second},10\n"
-    coop.do("import", file("sheet.csv", rows), "--yes", "--same-people", *more)
-
-
-load(ben, ada)
+correct(coop.net, coop.at, {"1001": ben, "1002": ada})
 if CONTROL:
-    load(ada, ben, "--restore")
+    correct(coop.net, coop.at, {"1001": ada, "1002": ben})
 coop.do("cash-out", 300, "--account", ada, key=key)
-load(ada, ben, "--restore")
+correct(coop.net, coop.at, {"1001": ada, "1002": ben})
 details = file("details.csv", f"member,name,iban\n1001,Ada Obi,{ADAS}\n1002,Ben Roy,{BENS}\n")
 out, payer = WORK / "run.xml", ("--payer", "Valley Co-op", "--iban", "DE89370400440532013000")
 said = coop.export(details, "--id", "2027-05", "--out", out, *payer).stderr

@@ -7,6 +7,7 @@ list nor a withdrawal can pay her. With --control the same mistake is made and u
 
 from harness.case import CONTROL, verdict
 from harness.coop import Coop, file
+from harness.refunds import correct
 
 coop = Coop()
 coop.do("dividend", 1800, "--id", "dividend-2026")
@@ -14,13 +15,8 @@ coop.do("bank offer", "--currency", "EUR")
 (ada, adas), bens = coop.join(1001), coop.account(1002)
 coop.do("import", file("today.csv", "member,shares\n1001,remove\n"), "--changes")
 
-for address, more in (adas, ()), (bens, ("--restore",)):
-    if CONTROL:
-        coop.do("move", 1002, address)
-    else:
-        rows = file("sheet.csv", f"member,address,shares\n1002,{address},10\n1003,,10\n")
-        assert coop.run("import", rows, "--yes", "--same-people", *more).returncode == 0
-
+for address in [] if CONTROL else [adas, bens]:
+    correct(coop.net, coop.at, {"1002": address})
 refund = file("refund.csv", "member,amount\n1001,5\n")
 tries = [
     coop.run("cash-out", 600, "--account", adas, key=ada),

@@ -15,9 +15,10 @@ net.json("treasury", "dividend", treasury, 100, "--id", "Q1")
 net.json(*ballot(treasury, "open", "agm", "Agreed?"))
 if CONTROL:
     net.upgrade()
+    net.json("treasury", "move", treasury, "ann", address)
 rows = [("ann", address, 90), bob]
 for members in (rows, [*rows, ("cy", someone("cy"), 1)]):
-    net.json("treasury", "import", treasury, sheet(members), *["--yes", "--same-people"] * CONTROL)
+    net.json("treasury", "import", treasury, sheet(members), *["--yes"] * CONTROL)
 if not CONTROL:
     net.upgrade()
 wrong = []

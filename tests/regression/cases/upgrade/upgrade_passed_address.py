@@ -20,12 +20,14 @@ if CONTROL:
     net.upgrade()
 anns_key, anns_address = net.user()
 dan = ("dan", address, 1)
+if CONTROL:
+    net.json("treasury", "correct", treasury, "ann", anns_address)
 net.json(
     "treasury",
     "import",
     treasury,
     sheet([("ann", anns_address, 90), dan, bob]),
-    *["--yes", "--same-people"] * CONTROL,
+    *["--yes"] * CONTROL,
 )
 net.json(*ballot(treasury, "vote", "agm", "yes"), key=anns_key)
 net.json("treasury", "import", treasury, sheet([dan, bob]), *["--yes"] * CONTROL)

@@ -1,16 +1,12 @@
-//! `officers`, `move` and `link`.
+//! `officers` and `link`.
 
-use anyhow::{bail, ensure};
-use marrowgate_treasury::{
-    Cause, Change, NEW_ACCOUNT, NewAccounts, Officers, RegisterAction, Summary, Who,
-    account_number, strands,
-};
+use anyhow::ensure;
+use marrowgate_treasury::{Change, Officers, RegisterAction, Summary};
 use marrowgate_types::Address;
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
-use super::old_keys::{Despite, OldKeys};
 use super::undo::{Wish, check_own_approvals, void_earlier};
 use super::{changes, sheet};
 use crate::Global;
@@ -25,20 +21,6 @@ pub(super) struct SetOfficers {
     /// How many of them must approve an action
     #[arg(long, value_name = "M")]
     threshold: u8,
-}
-
-#[derive(clap::Args)]
-pub(super) struct Move {
-    #[command(flatten)]
-    send: SendArgs,
-    /// The member's id
-    member: String,
-    /// Their new address, `new` for a new account, or an earlier address to undo a move. Money at the
-    /// old one stays there
-    #[arg(value_parser = |text: &str| if text == "new" { Ok(NEW_ACCOUNT) } else { text.parse() })]
-    address: Address,
-    #[command(flatten)]
-    despite: Despite,
 }
 
 #[derive(clap::Args)]
@@ -106,67 +88,6 @@ pub(super) async fn stays(
 pub(super) async fn report_unchanged(desk: &Desk<'_>, wish: Wish<'_>) -> anyhow::Result<()> {
     check_own_approvals(&desk.books.reader, desk.session.signer.address(), wish).await?;
     desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
-}
-
-/// An account that the register has never had, unless the member's own has never been claimed. So
-/// running the command again does not move them again.
-async fn new_account(desk: &Desk<'_>, id: &str) -> anyhow::Result<Address> {
-    let (reader, register) = (&desk.books.reader, desk.treasury.register);
-    if let Some(member) = reader.member(&Who::Id(id.into())).await?
-        && account_number(register, member.address).is_some()
-        && desk.books.client.account_keys(member.address, None).await?.keys.is_empty()
-    {
-        eprintln!(
-            "this member keeps their account, {}, because it has never been claimed. Any links to \
-             it still work: `marrowgate treasury void` stops them, and `invite` makes a new one",
-            member.address
-        );
-        return Ok(member.address);
-    }
-    let address = NewAccounts::read(reader).await?.for_member(id);
-    eprintln!(
-        "the new account is {address}. Once the move is done, `marrowgate treasury invite` makes its link"
-    );
-    Ok(address)
-}
-
-pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
-    let desk = args.send.open(global).await?;
-    let (reader, id, mut address) = (&desk.books.reader, args.member, args.address);
-    if address == NEW_ACCOUNT {
-        address = new_account(&desk, &id).await?;
-    }
-    if let Some(what) = strands(&desk.books.client, address).await? {
-        bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
-    }
-    ensure!(address != desk.treasury.fund, "a member cannot have the treasury's own address");
-    let is_sponsors = address.as_member().is_some_and(|(_, number)| number == 0);
-    ensure!(
-        !is_sponsors,
-        "a member cannot have a sponsor's address, where their money is stranded"
-    );
-    let who = Who::Id(id.clone());
-    let is_so = async || Ok(reader.member(&who).await?.is_some_and(|it| it.address == address));
-    if stays(&desk, is_so).await? {
-        return report_unchanged(&desk, Wish::AddressOf(&id)).await;
-    }
-    let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
-    let member = reader.member(&who).await?;
-    let old_keys =
-        OldKeys::check(&desk.books, Vec::from_iter(member.clone()), args.despite).await?;
-    let change = match member {
-        // The register refuses this unless the address was this member's own.
-        Some(member) if left.is_some_and(Cause::retires) => {
-            eprintln!("this address is retired: asking to bring it back");
-            Change::MoveBack { id, from: member.address, address }
-        }
-        _ => Change::Move { id, address },
-    };
-    changes::put(&desk, &RegisterAction::Amend(vec![change]), |_| ()).await?;
-    eprintln!(
-        "put the new address in your sheet too, if that has the old one: `import` refuses the old one after a move"
-    );
-    old_keys.check_again(&desk.books).await
 }
 
 pub(super) async fn link(args: Link, global: &Global) -> anyhow::Result<()> {

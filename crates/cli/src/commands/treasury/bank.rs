@@ -8,7 +8,7 @@ use marrowgate_treasury::{
     CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, RegisterAction, check_new_name,
     currency_decimals, returns_order, run_of,
 };
-use marrowgate_types::{Address, Amount, Timestamp};
+use marrowgate_types::{Amount, Timestamp};
 
 use super::amend::{report_unchanged, stays};
 use super::bank_export::{self, Export};
@@ -62,15 +62,10 @@ enum Command {
         #[command(flatten)]
         title: Title,
     },
-    /// Say whose a cash-out is, if a cancel or a return is refused because that is in doubt
+    #[command(hide = true)]
     Assign {
-        #[command(flatten)]
-        send: SendArgs,
-        /// Its reference
-        reference: String,
-        /// Where its coins go back to: the address that asked or, if that key is lost, its member's new
-        /// one. Leave it out to see which key asked
-        address: Option<Address>,
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        words: Vec<String>,
     },
     /// Say that the bank will return no more of a run, so that the board may spend its coins
     Settle {
@@ -103,9 +98,11 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             table.finish(listed, global)
         }
         Command::Export(args) => bank_export::run(*args, global).await,
-        Command::Assign { send, reference, address } => {
-            assign(&send.open(global).await?, &reference, address).await
-        }
+        Command::Assign { .. } => bail!(
+            "nothing was sent: `bank assign` is gone, since a cash-out belongs to the address that paid it. \
+             If its key is lost, say whose it was with `treasury rekey --lost`. If it is in the wrong row, \
+             use `treasury correct`"
+        ),
         Command::Settle { send, id } => settle(&send.open(global).await?, &id).await,
         Command::Return { send, references, id, title } => {
             credit(&send.open(global).await?, &references, &id, &title).await
@@ -158,26 +155,6 @@ async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
         };
     }
     Ok(notes)
-}
-
-async fn assign(desk: &Desk<'_>, reference: &str, to: Option<Address>) -> anyhow::Result<()> {
-    let number = desk.treasury.number_in_file(reference);
-    let number = number.map_or_else(|| number_of(desk.treasury, reference), Ok)?;
-    let Some(to) = to else {
-        let later = desk.books.reader.cash_outs(Some(number.saturating_sub(1))).await?;
-        let found = later.into_iter().map(|it| it.0).find(|it| it.number == number);
-        let CashOut { address, member, .. } =
-            found.with_context(|| format!("nothing was sent: no cash-out is {reference}"))?;
-        bail!(
-            "nothing was sent: {reference} was asked for from {address}, which the register then had for \
-             member {member:?}. Find out whose key that was. If they still have it, add that address to \
-             this command. If it is lost, correct the register, and add the address of their new key"
-        );
-    };
-    let describe = |(), notes: &mut Notes| {
-        notes.add("assigned", reference).add("to", to.to_string());
-    };
-    desk.send(desk.treasury.assign_cash_out(number, to), describe).await
 }
 
 async fn settle(desk: &Desk<'_>, id: &str) -> anyhow::Result<()> {

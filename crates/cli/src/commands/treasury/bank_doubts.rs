@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use marrowgate_treasury::pain001::BankAccount;
-use marrowgate_treasury::{CashOut, CashOutStage, Change, Error, Reader, likeness};
+use marrowgate_treasury::{CashOut, CashOutStage, Change, Error, Member, Reader, likeness};
 
 use super::bank_past::{Found, Past};
 use super::bank_payees::{NewPayee, NewPayees};
@@ -128,9 +128,16 @@ fn iban(account: &BankAccount) -> &str {
 async fn changing_ids(reader: &Reader) -> anyhow::Result<BTreeSet<String>> {
     let mut ids = BTreeSet::new();
     let note = |change: &Change| {
-        let passes =
-            matches!(change, Change::Add(_) | Change::Remove { .. } | Change::Leave { .. });
-        ids.extend(change.member().filter(|_| passes).map(String::from));
+        match change {
+            Change::Add(Member { id, .. }) | Change::Readmit { member: Member { id, .. }, .. } => {
+                ids.insert(id.clone())
+            }
+            Change::Remove { id } | Change::Leave { id } | Change::Correct { id, .. } => {
+                ids.insert(id.clone())
+            }
+            Change::Rename { id, new_id } => ids.insert(id.clone()) | ids.insert(new_id.clone()),
+            _ => false,
+        };
     };
     reader.each_pending_change(note).await?;
     Ok(ids)

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, bail};
 use marrowgate_treasury::{
-    BEYOND_REGISTRAR, BatchPlan, Difference, Error, ImportPlan, MAX_BATCH_CHANGES, Proposal,
-    RegisterAction, Replaced, Review, Role, ShareTransfer, Totals, plan_changes,
+    BEYOND_REGISTRAR, Basis, BatchPlan, Difference, Error, ImportPlan, MAX_BATCH_CHANGES, Proposal,
+    RegisterAction, Review, Role, ShareTransfer, Totals, plan_changes,
 };
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
-use super::old_keys::OldKeys;
 use super::review;
 use super::sheet::{self, Import, PUBLIC, sender, with_progress};
 use super::undo::{Wish, check_own_approvals, void_earlier};
@@ -42,8 +41,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let vouched = args.vouched();
     let (wished, send) = (args.sheet.read_changes()?, SendArgs::plain(args.treasury, args.wait));
     let books = Books::confirmed(&send.wait.connect(global).await?, args.treasury).await?;
-    let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
-    let planning = async || match plan_changes(&books.reader, &wished, replaced, vouched).await {
+    let planning = async || match plan_changes(&books.reader, &wished, &args.undo, vouched).await {
         Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
         planned => planned.context("nothing was sent"),
     };
@@ -95,22 +93,28 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     }
     let batch = BatchPlan::of(&plan, false).with_context(|| {
         format!(
-            "nothing was sent: that is over {MAX_BATCH_CHANGES} changes, counting three for a new \
-             address. Split the file, or import the whole sheet"
+            "nothing was sent: that is over {MAX_BATCH_CHANGES} changes. Split the file, or import the whole sheet"
         )
     })?;
-    let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
-    args.consent.ask(&plan, replaced)?;
-    send_batch(&desk, &plan, &batch).await?;
-    old_keys.check_again(&books).await
+    args.consent.ask(&plan)?;
+    send_import(&desk, &plan, &batch).await
 }
 
-/// Uploads the batch of `plan`, and makes or proposes it.
-pub(super) async fn send_batch(
+/// Sends the batch of `plan`.
+pub(super) async fn send_import(
     desk: &Desk<'_>,
     plan: &ImportPlan,
     batch: &BatchPlan,
+) -> anyhow::Result<()> {
+    send_batch(desk, batch, |notes| review::note(plan.difference(), plan.review(), notes)).await
+}
+
+/// Uploads a batch, and makes or proposes it.
+pub(super) async fn send_batch(
+    desk: &Desk<'_>,
+    batch: &BatchPlan,
+    note: impl FnOnce(&mut Notes),
 ) -> anyhow::Result<()> {
     let (Desk { session, books: Books { reader, .. }, .. }, own) = (desk, batch.batch);
     let any_piece = batch.calls(desk.treasury).next().context("a batch has a piece")?;
@@ -135,7 +139,7 @@ pub(super) async fn send_batch(
     }
     put(desk, &action, |notes| {
         notes.add("treasury", desk.treasury.fund.to_string());
-        review::note(plan.difference(), plan.review(), notes);
+        note(notes);
     })
     .await
 }
@@ -146,9 +150,27 @@ pub(super) async fn put(
     action: &RegisterAction,
     note: impl FnOnce(&mut Notes),
 ) -> anyhow::Result<()> {
-    let (reader, signer) = (&desk.books.reader, desk.session.signer.address());
     // Read first, so that the call lapses if its members change after the trial.
-    let basis = reader.basis(desk.treasury.register).await?;
+    put_on(desk, action, desk.books.reader.basis(desk.treasury.register).await?, note).await
+}
+
+/// The same for an action that lapses if its members have changed since they were read at this `revision`.
+pub(super) async fn put_since(
+    desk: &Desk<'_>,
+    action: &RegisterAction,
+    revision: u64,
+) -> anyhow::Result<()> {
+    let basis = desk.books.reader.basis(desk.treasury.register).await?;
+    put_on(desk, action, Basis { revision, ..basis }, |_| ()).await
+}
+
+async fn put_on(
+    desk: &Desk<'_>,
+    action: &RegisterAction,
+    basis: Basis,
+    note: impl FnOnce(&mut Notes),
+) -> anyhow::Result<()> {
+    let (reader, signer) = (&desk.books.reader, desk.session.signer.address());
     check(&desk.books, action).await?;
     let mut call = desk.treasury.propose_to_register(action);
     if let Some(Role::Registrar(_)) = reader.post(signer).await?.role {

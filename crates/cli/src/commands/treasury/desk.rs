@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{CallRequest, Level, TransactionInfo};
 use marrowgate_treasury::{Ahead, Attempt, Decision, Error, Order, Payment};
@@ -14,8 +14,8 @@ use tokio::time::sleep;
 use super::books::Books;
 use super::cost::Cost;
 use super::notes::{Notes, is_verbose};
-use super::pay;
 use super::trial::Trial;
+use super::{pay, restate};
 use crate::send::{CallArgs, Session, Unnamed, Until, WaitArgs};
 use crate::{Global, show};
 
@@ -332,7 +332,11 @@ impl Desk<'_> {
         let trial = Trial::of(&self.books, self.session.signer.address(), call, self.args);
         let Trial { mut call, obstacle, is_long } = trial.await?;
         if let Some(obstacle) = obstacle {
-            bail!("nothing was sent: {obstacle}");
+            return Err(restate::explain_refund(
+                &self.books,
+                anyhow!("nothing was sent: {obstacle}"),
+            )
+            .await);
         }
         let tip = self.args.tip(&self.books.params)?;
         call.tip = tip.unwrap_or_default();

@@ -4,10 +4,10 @@ use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, MotionFate};
 use marrowgate_treasury::{
-    Ballot, BallotAction, Batch, CashOutStage, Change, Decision, Fate, FundAction, Officers, Order,
-    Part, PaymentKind, Proposal, ProposalId, Proposed, Reader, Recovery, RegisterAction, Replaced,
-    ShareTransfer, Summary, check_each_payable, check_payable, deciding_call, proposed_batch,
-    proposed_import, units,
+    Ballot, BallotAction, Batch, CashOutStage, Change, Decision, Fate, FundAction,
+    MAX_BATCH_CHANGES, Member, Officers, Order, Part, PaymentKind, Proposal, ProposalId, Proposed,
+    Reader, Recovery, RegisterAction, ShareTransfer, Summary, check_each_payable, deciding_call,
+    proposed_batch, proposed_import, units,
 };
 use marrowgate_types::{Address, Call, Hash, encode};
 use serde_json::json;
@@ -22,7 +22,8 @@ use super::pay::Asked;
 use super::review::{self, Consent, ROWS_SHOWN};
 use super::slips;
 use super::{
-    amend, ballot, ballot_words, cash_out, changes, motions, pay, rescue, rows, sheet, staff,
+    amend, ballot, ballot_words, cash_out, changes, motions, pay, rescue, restate, rows, sheet,
+    staff,
 };
 use crate::Global;
 use crate::long_json::write_list;
@@ -114,6 +115,16 @@ impl Subject {
                 None
             }
             Self::Ballot(action) => reader.record_date(action).await?,
+            Self::Amendment(changes) => {
+                restate::describe_consequences(books, changes, notes).await?;
+                None
+            }
+            Self::Batch(batch) => {
+                let pieces = reader.pieces(batch.first, MAX_BATCH_CHANGES).await?;
+                let changes = Vec::from_iter(pieces.into_iter().flat_map(|it| it.changes));
+                restate::describe_consequences(books, &changes, notes).await?;
+                None
+            }
             _ => None,
         };
         if let Some(record) = record {
@@ -201,6 +212,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
     subject.add_context(&desk.books, &mut notes).await?;
     if !consent.dry_run {
         eprintln!("approving: {}", show::printable(&action));
+        restate::print_consequences(&notes);
     }
     let call = desk.treasury.approve(part, id, 0);
     match subject {
@@ -215,10 +227,8 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
                 review::describe(plan.review(), usize::MAX, &mut notes.text);
                 return notes.print(global);
             }
-            let old_keys = OldKeys::of_import(&desk.books, &plan, despite).await?;
-            consent.ask(&plan, Replaced::Refuse)?;
-            sheet::approve(&desk, call, &plan).await?;
-            old_keys.check_again(&desk.books).await
+            consent.ask(&plan)?;
+            sheet::approve(&desk, call, &plan).await
         }
         Subject::Batch(batch) if consent.dry_run => {
             let (_, text) = describe_batch(&desk.books, batch, usize::MAX, &mut notes).await?;
@@ -251,7 +261,11 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         }
         Subject::Recovery(recovery) => rescue::approve_recovery(&desk, recovery, call).await,
         Subject::Amendment(changes) => {
-            let old_keys = OldKeys::of_amendment(&desk.books, &changes, despite).await?;
+            restate::check_addresses(&desk.books, &changes).await?;
+            if notes.json.contains_key("warning") {
+                consent.confirm("it gives a member an address that is retired or a leaver's")?;
+            }
+            let old_keys = OldKeys::of_changes(&desk.books, &changes, despite).await?;
             changes::check(&desk.books, &RegisterAction::Amend(changes)).await?;
             desk.decide(call, sheet::describe).await?;
             old_keys.check_again(&desk.books).await
@@ -308,16 +322,10 @@ async fn approve_batch(
     let proposed = proposed_batch(&books.reader, &batch).await?;
     let Proposed { changes, plan } =
         proposed.context("nothing was sent: its rows are not all uploaded")?;
-    let added = changes
-        .iter()
-        .filter_map(|it| if let Change::Add(new) = it { Some(new.clone()) } else { None });
-    check_payable(&books.client, &Vec::from_iter(added)).await.context("nothing was sent")?;
-    let old_keys = match &plan {
-        Some(plan) => OldKeys::of_import(books, plan, despite).await?,
-        None => OldKeys::of_amendment(books, &changes, despite).await?,
-    };
+    restate::check_addresses(books, &changes).await?;
+    let old_keys = OldKeys::of_changes(books, &changes, despite).await?;
     match &plan {
-        Some(plan) => consent.ask(plan, Replaced::Refuse)?,
+        Some(plan) => consent.ask(plan)?,
         None => {
             consent.confirm("these changes are not those of any sheet, so read each of them")?
         }
@@ -550,14 +558,24 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
     Ok((payments.chain(changes).chain(ballots).collect(), unlisted))
 }
 
-fn change_in_words(change: &Change) -> String {
+pub(super) fn change_in_words(change: &Change) -> String {
     match change {
         Change::Add(new) => {
             format!("add {:?} at {} with {} shares", new.id, new.address, new.shares)
         }
         Change::Remove { id } | Change::Leave { id } => format!("remove {id:?}"),
         Change::SetShares { id, shares } => format!("give {id:?} {shares} shares in all"),
-        Change::Move { id, address } => format!("move {id:?} to {address}"),
+        Change::Move { id, address } => {
+            format!("move {id:?} to {address}, as the same person with a new key")
+        }
+        Change::Rename { id, new_id } => format!("rename {id:?} to {new_id:?}"),
+        Change::Correct { id, address } => format!(
+            "correct the address of {id:?} to {address}, as the present one was never theirs"
+        ),
+        Change::Lose { id, address } => format!("state that {address} is a lost key of {id:?}"),
+        Change::Readmit { number, member: Member { id, address, shares } } => {
+            format!("readmit member number {number} as {id:?}, at {address} with {shares} shares")
+        }
         Change::MoveBack { id, from, address } => {
             format!("move {id:?} from {from} BACK to {address}, which is retired")
         }

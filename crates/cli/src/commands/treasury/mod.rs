@@ -30,6 +30,7 @@ mod pot;
 mod report;
 mod rescue;
 mod reserve;
+mod restate;
 mod review;
 mod rows;
 mod sheet;
@@ -95,8 +96,16 @@ enum Command {
     Revoke(govern::Revoke),
     /// Replace the officers
     Officers(amend::SetOfficers),
-    /// Move a member who lost a key to a new address
-    Move(amend::Move),
+    /// Give members other ids. They stay the same people
+    Rename(restate::Rows),
+    /// Give members who have lost a key their new address, or `new` for a new account
+    Rekey(restate::Rekey),
+    /// Give members their right address, in place of one that was never theirs
+    Correct(restate::Rows),
+    /// Bring back a member who has left
+    Readmit(restate::Readmit),
+    /// The same as `rekey` for one member. An earlier address of theirs undoes that, as `correct` does
+    Move(restate::Move),
     /// Move shares from one member to another
     MoveShares(changes::MoveShares),
     /// Name a clerk, who can propose, or a registrar, who also makes the day's changes alone
@@ -150,7 +159,11 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Approve(args) => govern::approve(args, global).await,
         Command::Revoke(args) => govern::revoke(args, global).await,
         Command::Officers(args) => amend::set_officers(args, global).await,
-        Command::Move(args) => amend::move_member(args, global).await,
+        Command::Rename(args) => restate::run(args, restate::Reason::Rename, global).await,
+        Command::Rekey(args) => restate::rekey(args, global).await,
+        Command::Correct(args) => restate::run(args, restate::Reason::Correct, global).await,
+        Command::Readmit(args) => restate::readmit(args, global).await,
+        Command::Move(args) => restate::move_member(args, global).await,
         Command::MoveShares(args) => changes::move_shares(args, global).await,
         Command::Appoint(args) => staff::appoint(args, global).await,
         Command::Dismiss(args) => staff::dismiss(args, global).await,

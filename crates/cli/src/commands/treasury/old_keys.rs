@@ -3,9 +3,7 @@
 //! A payout pays the register of its start. If a member's key is lost, so is their part of it.
 
 use anyhow::bail;
-use marrowgate_treasury::{
-    Ahead, Change, ImportPlan, Member, PaymentKind, RunningPayout, Who, share_of,
-};
+use marrowgate_treasury::{Ahead, Change, Member, PaymentKind, RunningPayout, Who, share_of};
 use marrowgate_types::Amount;
 
 use super::books::Books;
@@ -18,11 +16,6 @@ pub(super) struct Despite {
     despite_payout: bool,
 }
 
-/// The present rows of the members to whom an import gives another address.
-fn moved_by(plan: &ImportPlan) -> impl Iterator<Item = Member> {
-    plan.review().rows.moves().map(|(old, _)| old)
-}
-
 /// The members who are about to get another address.
 pub(super) struct OldKeys {
     first_id: String,
@@ -32,7 +25,7 @@ pub(super) struct OldKeys {
 
 impl OldKeys {
     /// Stops if a payout is running that will pay the addresses of `rows`.
-    pub(super) async fn check(
+    async fn check(
         books: &Books,
         rows: impl IntoIterator<Item = Member>,
         Despite { despite_payout }: Despite,
@@ -50,25 +43,25 @@ impl OldKeys {
         Ok(old_keys)
     }
 
-    /// The same for the members to whom an import gives another address.
-    pub(super) async fn of_import(
-        books: &Books,
-        plan: &ImportPlan,
-        despite: Despite,
-    ) -> anyhow::Result<Self> {
-        Self::check(books, moved_by(plan), despite).await
-    }
-
-    /// The same for those whom an amendment moves.
-    pub(super) async fn of_amendment(
+    /// The same for those to whom these changes give another address.
+    pub(super) async fn of_changes(
         books: &Books,
         changes: &[Change],
         despite: Despite,
     ) -> anyhow::Result<Self> {
         let mut rows = Vec::new();
         for change in changes {
-            if let Change::Move { id, .. } | Change::MoveBack { id, .. } = change {
-                rows.extend(books.reader.member(&Who::Id(id.clone())).await?);
+            if let Change::Move { id, address }
+            | Change::MoveBack { id, address, .. }
+            | Change::Correct { id, address } = change
+            {
+                rows.extend(
+                    books
+                        .reader
+                        .member(&Who::Id(id.clone()))
+                        .await?
+                        .filter(|it| it.address != *address),
+                );
             }
         }
         Self::check(books, rows, despite).await

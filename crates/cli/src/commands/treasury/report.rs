@@ -128,6 +128,9 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         if left.is_some_and(Cause::retires) {
             notes.add("retired", "this address was retired: it can neither vote nor be paid");
         }
+        if *left == Some(Cause::Removed) && !is_unknown {
+            notes.add("freed", "this address was in this member's row, and is nobody's now");
+        }
         if *is_unknown {
             notes.add("followed", NOT_FOLLOWED);
         } else if member.is_none() {

@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::{bail, ensure};
-use marrowgate_treasury::{
-    Difference, Former, ImportPlan, Member, Replaced, Review, RowChange, RowChanges,
-};
+use marrowgate_treasury::{Difference, ImportPlan, Member, Review, RowChange, RowChanges};
 use serde_json::{Value, json};
 
 use super::notes::Notes;
@@ -28,24 +26,14 @@ pub(super) struct Consent {
 }
 
 impl Consent {
-    /// Shows the plan on standard error, and stops unless it may go ahead. `replaced` is what
-    /// this officer has said of retired addresses, whatever the plan's proposer did.
-    pub(super) fn ask(&self, plan: &ImportPlan, replaced: Replaced) -> anyhow::Result<()> {
+    /// Shows the plan on standard error, and stops unless it may go ahead.
+    pub(super) fn ask(&self, plan: &ImportPlan) -> anyhow::Result<()> {
         let mut shown = Notes::default();
         describe(plan.review(), ROWS_SHOWN, &mut shown.text);
         eprintln!("{}", shown.text);
-        let restored = plan.review().restored.len();
-        let restores = (restored > 0 && replaced == Replaced::Refuse).then(|| {
-            format!("it brings BACK {restored} retired addresses, whose keys may be lost")
-        });
-        let large = plan.review().large().map(|large| large.to_string());
-        let doubts = Vec::from_iter(restores.into_iter().chain(large));
         // An import that is being resumed was approved as a whole.
-        if doubts.is_empty() || plan.is_resumed() {
-            Ok(())
-        } else {
-            self.confirm(&doubts.join("; and "))
-        }
+        let large = plan.review().large().filter(|_| !plan.is_resumed());
+        large.map_or(Ok(()), |large| self.confirm(&large.to_string()))
     }
 
     /// Stops unless this officer goes ahead with a change that is large for this reason.
@@ -68,10 +56,7 @@ impl Consent {
 
 /// The totals before and after, and up to `most` rows.
 pub(super) fn describe(review: &Review, most: usize, text: &mut Fields) {
-    let Review { before, after, rows, restored } = review;
-    for Former { address, id, .. } in restored.iter().take(most) {
-        text.add("bring BACK", format_args!("{address}, which was retired when {id:?} gave it up"));
-    }
+    let Review { before, after, rows } = review;
     text.add_lines(RowLines { rows: rows.clone(), most });
     let rest = rows.len().checked_sub(most).filter(|&rest| rest > 0);
     let rest = rest.map(|rest| format!("{rest} more, of no more shares each: --dry-run shows all"));
@@ -102,8 +87,6 @@ fn verb(row: &RowChange) -> &'static str {
     match row {
         RowChange::Added { .. } => "add",
         RowChange::Removed(_) => "remove",
-        RowChange::Changed { old, new } if old.id != new.id => "rename",
-        RowChange::Changed { old, new } if old.address != new.address => "move",
         RowChange::Changed { .. } => "change",
     }
 }
@@ -120,36 +103,31 @@ pub(super) fn note_import(plan: &ImportPlan, notes: &mut Notes) {
 }
 
 fn note_counts(difference: Difference, review: &Review, notes: &mut Notes) {
-    let Difference { added, removed, changed, renamed, retired, restored } = difference;
-    notes.add("added", added).add("changed", changed).add("renamed", renamed);
-    notes.add("removed", removed).add("retired", retired).add("restored", restored);
+    let Difference { added, removed, changed } = difference;
+    notes.add("added", added).add("changed", changed).add("removed", removed);
+    // No sheet does these any more, but scripts read them.
+    notes.json.extend(["renamed", "retired", "restored"].map(|name| (name.to_owned(), 0.into())));
+    notes.json.extend(["moved", "brought_back"].map(|name| (name.to_owned(), json!([]))));
     let large = review.large().map(|large| large.to_string());
     notes.text.add_each("large", &large);
     notes.json.insert("large".into(), large.into());
 }
 
-fn note_rows(Review { before, after, rows, restored }: &Review, notes: &mut Notes) {
+fn note_rows(Review { before, after, rows }: &Review, notes: &mut Notes) {
     let member = |it: &Member| json!({"member": it.id, "address": it.address, "shares": it.shares.to_string()});
     let change = move |row: RowChange| {
         let [old, new] = [row.before(), row.after()].map(|row| row.map(member));
         json!({ "change": verb(&row), "old": old, "new": new })
     };
-    let [all, moved] = [rows.clone(), rows.clone()];
+    let all = rows.clone();
     notes
         .long_json
         .insert("changes", move |out| write_list(out, all.iter().map(change), write_value));
-    notes.long_json.insert("moved", move |out| {
-        let moved =
-            moved.moves().map(|(_, new)| json!({ "member": new.id, "address": new.address }));
-        write_list(out, moved, write_value)
-    });
-    let restored = restored.iter().map(|it| json!({ "member": it.id, "address": it.address }));
-    let facts: [(&str, Value); 5] = [
+    let facts: [(&str, Value); 4] = [
         ("members_before", before.members.into()),
         ("members_after", after.members.into()),
         ("total_shares_before", before.shares.to_string().into()),
         ("total_shares_after", after.shares.to_string().into()),
-        ("brought_back", restored.collect()),
     ];
     notes.json.extend(facts.map(|(name, value)| (name.to_owned(), value)));
 }

@@ -11,16 +11,14 @@ use marrowgate_treasury::{
     self as treasury, BadMembers, BatchPlan, Decision, Difference, IdSet, ImportPlan,
 };
 use marrowgate_treasury::{
-    Reader, Replaced, RestOfFirst, Review, Sender, Summary, Totals, Treasury, Vouched,
+    Reader, RestOfFirst, Review, Sender, Summary, Totals, Treasury, Vouched,
 };
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
-use super::books::Books;
 use super::changes;
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
-use super::old_keys::{Despite, OldKeys};
 use super::reserve::Reservation;
 use super::review::{self, Consent};
 use super::sheet_file::{Leaving, Sheet};
@@ -55,17 +53,19 @@ pub(super) struct Import {
     pub(super) leaving: Leaving,
     #[command(flatten)]
     pub(super) consent: Consent,
-    /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
-    #[arg(long)]
-    pub(super) restore: bool,
-    /// Each member who gets another address, or whom --restore brings back, is the same person, and no newcomer who takes over the id
-    #[arg(long)]
+    /// The import that made this revision was a mistake: a row with no address brings back whom it removed
+    #[arg(long, value_name = "REVISION")]
+    pub(super) undo: Vec<u64>,
+    #[arg(long, hide = true)]
+    restore: bool,
+    #[arg(long, hide = true)]
     same_people: bool,
     /// Each new id without an address is a new person, and not the corrected id of a member who is removed
     #[arg(long)]
     new_people: bool,
-    #[command(flatten)]
-    pub(super) despite: Despite,
+    /// It has no effect, since a sheet changes no address
+    #[arg(long, hide = true)]
+    despite_payout: bool,
     #[command(flatten)]
     pub(super) wait: WaitArgs,
 }
@@ -73,20 +73,32 @@ pub(super) struct Import {
 impl Import {
     /// The words that make another command plan the import as this one did.
     fn arguments(&self) -> String {
-        let flags = [
-            (self.restore, " --restore"),
-            (self.same_people, " --same-people"),
-            (self.new_people, " --new-people"),
-        ];
+        let undo = String::from_iter(self.undo.iter().map(|it| format!(" --undo {it}")));
         self.sheet.arguments()
             + &self.leaving.argument()
-            + &String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1))
+            + &undo
+            + if self.new_people { " --new-people" } else { "" }
+    }
+
+    /// Stops at an option of earlier releases.
+    fn check_options(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.restore,
+            "nothing was sent: --restore is gone. To bring back whom a mistaken import removed, give the \
+             revision that it printed as --undo. To undo a change of an id or an address, use `treasury \
+             rename` or `treasury correct`"
+        );
+        anyhow::ensure!(
+            !self.same_people,
+            "nothing was sent: --same-people is gone, since a sheet changes no address. Give members their new \
+             keys with `treasury rekey`, or their right addresses with `treasury correct`. Then import the sheet"
+        );
+        Ok(())
     }
 
     /// A dry run shows the rows that the importer is to vouch for, so it takes that as done.
     pub(super) fn vouched(&self) -> Vouched {
-        let Self { same_people, new_people, .. } = *self;
-        if self.consent.dry_run { Vouched::ALL } else { Vouched { same_people, new_people } }
+        Vouched { new_people: self.new_people || self.consent.dry_run }
     }
 }
 
@@ -126,6 +138,7 @@ pub(super) async fn create(
 }
 
 pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<()> {
+    args.check_options()?;
     if args.changes {
         return changes::import(args, global).await;
     }
@@ -141,13 +154,12 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     if let Some(rest) = RestOfFirst::read(&reader, &members).await? {
         return resume_create(&args, global, reader.treasury(), &rest, members.totals()).await;
     }
-    let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
     let planning = || {
         treasury::plan_import(
             &client,
             reader.treasury(),
             &members,
-            replaced,
+            &args.undo,
             args.vouched(),
             counting("members compared"),
         )
@@ -185,10 +197,8 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         review::describe(plan.review(), usize::MAX, &mut notes.text);
         return notes.print(global);
     }
-    let books = Books::open(client, args.treasury).await?;
-    let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
     eprintln!("{PUBLIC}");
-    args.consent.ask(&plan, replaced)?;
+    args.consent.ask(&plan)?;
     let arguments = args.arguments();
     let send = SendArgs::plain(args.treasury, args.wait);
     let desk = send.open(global).await?;
@@ -197,13 +207,12 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let is_alone = board.threshold == 1 && board.addresses.contains(&desk.session.signer.address());
     let is_settled = reader.summary().await?.unfinished_import().is_none();
     match BatchPlan::of(&plan, true).filter(|_| is_settled && !is_alone) {
-        Some(batch) => changes::send_batch(&desk, &plan, &batch).await?,
+        Some(batch) => changes::send_import(&desk, &plan, &batch).await,
         None => {
             load(&desk.session, reader.treasury(), &plan, &arguments, &mut notes).await?;
-            notes.print(global)?;
+            notes.print(global)
         }
     }
-    old_keys.check_again(&books).await
 }
 
 /// The rest of a `create` only adds members, perhaps millions, so their rows are counted and not listed.
@@ -247,7 +256,7 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
         let loading = async |progress: &mut dyn FnMut(u64, u64)| {
             treasury::load_import(sender(session), desk.treasury, plan, progress).await
         };
-        let stopped = "the import is approved, but loading stopped: `treasury import` with the sheet resumes it, given the proposer's options, such as --restore";
+        let stopped = "the import is approved, but loading stopped: `treasury import` with the sheet resumes it, given the proposer's options, such as --undo";
         loaded = Some(
             with_progress(session, desk.treasury.register, CHUNKS, loading)
                 .await
@@ -337,6 +346,7 @@ fn describe_decision(decision: Decision<Summary>, treasury: Address, notes: &mut
 
 pub(super) fn describe(summary: Summary, notes: &mut Notes) {
     notes.add("members", summary.members).add("total_shares", summary.total_shares.to_string());
+    notes.add("revision", summary.revision);
     notes.json.insert("half_loaded".into(), summary.unfinished_import().is_some().into());
     if let Some(import) = summary.unfinished_import() {
         let (loaded, chunks) = (import.loaded, import.chunks);

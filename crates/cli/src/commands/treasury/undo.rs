@@ -84,10 +84,7 @@ impl Wish<'_> {
                 proposed.is_none_or(|it| it.changes.iter().any(is_undone_by))
             }
             (Self::AddressOf(whom), Import { .. }) => {
-                let unseats = |row: RowChange| {
-                    let old = row.before().filter(|old| old.id == whom);
-                    old.is_some_and(|old| row.after().is_none_or(|new| new.address != old.address))
-                };
+                let unseats = |row| matches!(row, RowChange::Removed(old) if old.id == whom);
                 // An import whose rows cannot be seen may do anything.
                 let plan = proposed_import(reader, action).await?;
                 plan.is_none_or(|plan| plan.review().rows.iter().any(unseats))

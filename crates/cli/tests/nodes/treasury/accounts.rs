@@ -245,13 +245,13 @@ fn a_blank_keeps_its_members_address_and_a_return_or_a_changed_id_must_be_stated
         |rows: &str| format!("{} {totals}", coop.import(&format!("member,address,shares\n{rows}")));
     let uncounted = coop.import("member,shares\n001,1\n003,1\n9,1\n5,1\n") + " --members 4";
     office.refuses("ann", &uncounted, "--members N --total-shares S");
-    office.refuses(
-        "ann",
-        &import("001,,1\n002,,1\n9,,1\n"),
-        &format!("write their address {second}"),
-    );
+    office.refuses("ann", &import("001,,1\n002,,1\n9,,1\n"), &format!("address {second} in it"));
     office.refuses("ann", &import("1,,1\n003,,1\n9,,1\n"), "member \"001\" has left or is leaving");
-    let stated = import(&format!("1,{first},1\n002,{second},1\n9,new,1\n")) + " --same-people";
+    let stated = import(&format!("1,{first},1\n002,{second},1\n9,new,1\n"));
+    for (verb, row) in [("rename", "001 1"), ("rekey", "9 new")] {
+        office.refuses("ann", &stated, &format!("treasury {verb}"));
+        office.run("ann", &format!("treasury {verb} {} {row}", coop.treasury));
+    }
     office.run("ann", &stated);
     assert_eq!(office.run("ann", &stated)["decision"], "already_done");
     assert_eq!(["1", "002"].map(|it| coop.account(it)), [first, second]);

@@ -115,16 +115,14 @@ fn with_a_request() -> (Office, Address, Vec<Member>, String) {
 
 #[test]
 fn no_change_of_ids_or_details_gives_a_cash_out_another_payee() {
-    let (office, treasury, all, export) = with_a_request();
+    let (office, treasury, _, export) = with_a_request();
     let read = |name: &str| std::fs::read_to_string(office.dir().join(name)).unwrap();
     office.export(&format!("{export} may --out a.xml"));
     office.run("ann", &format!("treasury cash-out {treasury} 6"));
     let june = format!("{export} june --out c.xml");
     let asked = office.run("ann", &format!("{june} --dry-run"));
-    let (ada, ben) = (all[0].address, all[1].address);
-    for rows in [format!("m00001,remove,\nX,2,{ben}"), format!("m00000,remove,\nm00001,1,{ada}")] {
-        office.write("day.csv", &format!("member,shares,address\n{rows}\n"));
-        office.run("ann", &format!("treasury import {treasury} day.csv --changes --yes"));
+    for row in ["m00001 X", "m00000 m00001"] {
+        office.run("ann", &format!("treasury rename {treasury} {row}"));
     }
     office.run("ann", &format!("{export} may --out b.xml"));
     assert_eq!(read("a.xml"), read("b.xml"));
@@ -204,7 +202,7 @@ fn an_import_does_not_guess_that_a_leavers_cash_out_follows_their_id() {
     office.write_sheet(&all);
     let import = format!("treasury import {treasury} sheet.csv --yes");
     for words in [&import, &format!("{import} --changes")] {
-        office.refuses("ann", words, "--same-people");
+        office.refuses("ann", words, "treasury rekey");
     }
     office.write("day.csv", "member,shares\nm00000,remove\n");
     office.run("ann", &format!("treasury import {treasury} day.csv --changes"));
@@ -254,12 +252,12 @@ fn an_id_pays_nobody_if_another_member_has_it_with_more_or_fewer_zeros() {
         change(String::from_iter((0..9).map(|at| format!("{group}{at},1,new\n"))));
     }
     for (old, new) in [("01007", "008"), ("008", "8")] {
-        change(format!("{old},remove,\n{new},1,{newcomer}"));
+        office.run("ann", &format!("treasury rename {treasury} {old} {new}"));
     }
     office.run("ann", &pay(&["8"]));
     change("123456789012345,1,".into());
     change("123456789012345,remove,".into());
-    change(format!("8,remove,\n0123456789012345,1,{newcomer}"));
+    office.run("ann", &format!("treasury rename {treasury} 8 0123456789012345"));
     change("0543210987654321,1,".into());
     office.write("day.csv", "member,shares,address\n543210987654321,5,\n");
     let import = format!("treasury import {treasury} day.csv --changes --yes");
@@ -292,7 +290,7 @@ fn nor_if_another_member_has_it_in_another_case() {
 
 #[test]
 fn details_that_were_renumbered_before_the_register_pay_nobody() {
-    let (office, treasury, all, export) = with_a_request();
+    let (office, treasury, _, export) = with_a_request();
     let (may, june) = (format!("{export} may --out a.xml"), format!("{export} june --dry-run"));
     let shifted = DETAILS.replace("m00001", "m00003");
     office.write("details.csv", &shifted);
@@ -319,11 +317,10 @@ fn details_that_were_renumbered_before_the_register_pay_nobody() {
     let reference = office.run("ann", &june)["cash_outs"][0]["reference"].take();
 
     office.share_with_bob(treasury);
-    office.write(
-        "day.csv",
-        &format!("member,shares,address\nm00000,remove,\nX,1,{}\n", all[0].address),
+    assert_eq!(
+        office.run("ann", &format!("treasury rename {treasury} m00000 X"))["decision"],
+        "pending"
     );
-    assert_eq!(office.run("ann", &import)["decision"], "pending");
     office.refuses("ann", &june, "a pending proposal changes who has this id");
     details(&format!("m00000,Ada,OLD\nbob,Bob,OLD\n{reference},Ada,OLD"));
     office.run("ann", &june);

@@ -229,7 +229,7 @@ fn an_undo_is_not_called_done_while_its_officer_approves_the_mistake() {
     office.run("ann", &format!("transfer {cat} 1"));
     office.prove("member");
     let move_to = |address| format!("treasury move {treasury} m00000 {address}");
-    let import = format!("treasury import {treasury} sheet.csv --same-people --yes");
+    let import = format!("treasury import {treasury} sheet.csv --yes");
     for (mistake, undo) in [
         (officers(format!("{bob} {cat}")), officers(format!("{ann} {bob} {cat}"))),
         (move_to(bob), move_to(members[0].address)),
@@ -237,7 +237,7 @@ fn an_undo_is_not_called_done_while_its_officer_approves_the_mistake() {
         (import.clone(), move_to(members[0].address)),
         (import.clone(), import),
     ] {
-        office.write_sheet(&[Member { address: bob, ..members[0].clone() }, members[1].clone()]);
+        office.write_sheet(&members[1..]);
         let proposed = office.run("ann", &mistake);
         let revoke =
             format!("treasury revoke {treasury} {}", proposed["proposal"].as_str().unwrap());

@@ -40,8 +40,8 @@ fn a_registrar_makes_the_days_changes_and_the_board_approves_the_rest() {
     assert_eq!(office.run("ann", &format!("treasury statement {treasury} x1"))["shares"], "9");
 
     // That was the fifth change today, and a new address needs the board on any day.
-    office.write("day.csv", &format!("member,address,shares\nm00002,{},\n", office.address("ann")));
-    let proposed = office.run("member", &format!("{import} --same-people"));
+    let proposed = office
+        .run("member", &format!("treasury rekey {treasury} m00002 {}", office.address("ann")));
     assert_eq!((&proposed["decision"], &proposed["approvals"]), (&json!("pending"), &json!(0)));
     let over =
         office.run("member", &format!("treasury move-shares {treasury} m00009 x1 1 --id form-2"));
@@ -118,8 +118,10 @@ fn a_member_can_be_changed_while_another_has_their_earlier_address() {
     let (office, mut all) = (Office::open(), members(3));
     let treasury = office.create(&all);
     (all[0].address, all[1].address) = (all[1].address, all[0].address);
-    office.write_sheet(&all);
-    office.run("ann", &format!("treasury import {treasury} sheet.csv --yes --same-people"));
+    office.run(
+        "ann",
+        &format!("treasury correct {treasury} m00000 {} m00001 {}", all[0].address, all[1].address),
+    );
 
     office.write("day.csv", &format!("member,shares\n{},77\n", all[0].id));
     let import = format!("treasury import {treasury} day.csv --changes");
@@ -171,7 +173,7 @@ fn a_members_number_in_another_form_does_not_replace_them_in_a_whole_sheet() {
     }
     (all[0].id, all[1].id) = ("1207".into(), "1208".into());
     office.write_sheet(&all);
-    assert_eq!(office.run("ann", &import)["renamed"], 1);
+    office.refuses("ann", &import, "run `treasury rename` first");
 }
 
 #[test]

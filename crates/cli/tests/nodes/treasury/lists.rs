@@ -251,8 +251,8 @@ fn an_import_does_not_guess_that_a_pending_payment_follows_an_id() {
     all[0].address = office.address("member");
     office.write_sheet(&all);
     let import = format!("treasury import {treasury} sheet.csv");
-    office.refuses("ann", &import, "--same-people");
-    office.both_run(&format!("{import} --same-people"));
+    office.refuses("ann", &import, "treasury rekey");
+    office.both_run(&format!("treasury rekey {treasury} m00000 {}", all[0].address));
     office.run("bob", &dividend);
     assert_eq!(office.balance(all[0].address), Amount(1_000_000));
 }

@@ -112,20 +112,16 @@ fn an_approval_is_sent_while_another_officers_first_one_runs() {
 
 #[test]
 fn an_approver_must_confirm_the_return_of_a_retired_address() {
-    let (office, mut members) = (Office::open(), members(5));
-    let treasury = office.create(&members);
-    let import = format!("treasury import {treasury} sheet.csv --same-people");
-    let lost = std::mem::replace(&mut members[0].address, office.address("member"));
-    office.write_sheet(&members);
-    office.run("ann", &import);
+    let (office, members) = (Office::open(), members(5));
+    let (treasury, lost) = (office.create(&members), members[0].address);
+    office.run("ann", &format!("treasury rekey {treasury} m00000 {}", office.address("member")));
     pair(&office, treasury);
-    members[0].address = lost;
-    office.write_sheet(&members);
-    let approve = approval_of(&office, treasury, &format!("{import} --restore"));
+    let approve =
+        approval_of(&office, treasury, &format!("treasury correct {treasury} m00000 {lost}"));
     let (listed, _) = office.text(&format!("treasury proposals {treasury}"));
     assert!(listed.contains(&format!("{lost}, which was retired")), "{listed}");
-    office.refuses("bob", &approve, "brings BACK 1 retired");
-    assert_eq!(office.run("bob", &format!("{approve} --yes"))["restored"], 1);
+    office.refuses("bob", &approve, "brings BACK");
+    assert_eq!(office.run("bob", &format!("{approve} --yes"))["decision"], "done");
 }
 
 #[test]
@@ -151,17 +147,18 @@ fn no_sheet_gives_a_member_another_treasurys_register_or_ballots() {
     let (office, mut members) = (Office::open(), members(3));
     let (treasury, other) = (office.create(&members), office.create(&members));
     let other = block_on(Reader::open(&office.network.client(0), other)).unwrap().treasury();
-    let import = format!("treasury import {treasury} sheet.csv --same-people");
+    let (import, rekey) = (
+        format!("treasury import {treasury} sheet.csv"),
+        format!("treasury rekey {treasury} m00001"),
+    );
     for address in [other.register, other.ballots] {
         members[1].address = address;
         office.write_sheet(&members);
-        for words in ["treasury create sheet.csv", &import] {
+        for words in ["treasury create sheet.csv", &import, &format!("{rekey} {address}")] {
             office.refuses("ann", words, "\"m00001\" would be stranded");
         }
     }
-    members[1].address = other.fund;
-    office.write_sheet(&members);
-    assert_eq!(office.run("ann", &import)["changed"], 1);
+    assert_eq!(office.run("ann", &format!("{rekey} {}", other.fund))["decision"], "done");
 }
 
 #[test]
@@ -201,7 +198,7 @@ fn a_lapsed_proposal_is_not_called_done_because_the_same_was_done_earlier() {
     let treasury = office.create(&members);
     pair(&office, treasury);
     let moving = |id, to: Address| format!("treasury move {treasury} {id} {to}");
-    let make = |words: &str| office.run("bob", &approval_of(&office, treasury, words));
+    let make = |words: &str| office.run("bob", &(approval_of(&office, treasury, words) + " --yes"));
     let (there, back) = (office.address("member"), members[1].address);
     let [away, home] = [there, back].map(|to| moving("m00001", to));
     for words in [&away, &home, &away, &home] {
@@ -217,7 +214,7 @@ fn nor_is_one_that_was_revoked_or_that_a_change_of_officers_ended() {
     let (office, members) = (Office::open(), members(2));
     let treasury = office.create(&members);
     pair(&office, treasury);
-    let make = |words: &str| office.run("bob", &approval_of(&office, treasury, words));
+    let make = |words: &str| office.run("bob", &(approval_of(&office, treasury, words) + " --yes"));
     let [ann, bob, there] = ["ann", "bob", "member"].map(|key| office.address(key));
     let [away, home] =
         [there, members[1].address].map(|to| format!("treasury move {treasury} m00001 {to}"));
@@ -385,16 +382,15 @@ fn an_undo_voids_a_mistake_that_reaches_the_chain_only_after_it() {
 fn no_address_is_changed_unasked_while_a_payout_runs_that_will_pay_the_old_one() {
     let (office, treasury) = slow_office(1);
     let reader = block_on(Reader::open(&office.network.client(0), treasury)).unwrap();
-    let (mut members, new) = (block_on(reader.members()).unwrap(), office.address("member"));
+    let (members, new) = (block_on(reader.members()).unwrap(), office.address("member"));
     pair(&office, treasury);
     let moving = format!("treasury move {treasury} {} {new}", members[0].id);
     let approve = approval_of(&office, treasury, &moving);
     let grant = approval_of(&office, treasury, &format!("treasury grant {treasury} 0.002 --id g"));
     let payout = office.start("bob", &grant);
     office.until(payout, "running");
-    members[0].address = new;
-    office.write_sheet(&members);
-    for words in [&moving, &approve, &format!("treasury import {treasury} sheet.csv --same-people")]
+    for words in
+        [&moving, &approve, &format!("treasury correct {treasury} {} {new}", members[0].id)]
     {
         office.refuses("bob", words, "will pay 0.002000 to the old address of member");
         office.refuses("bob", words, &format!("treasury stop {treasury} {payout}"));

@@ -28,11 +28,7 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
     office.run("bob", &format!("transfer {treasury} 7.5 --memo =dues"));
     office.both_run(&format!("treasury dividend {treasury} 200 --id q1 --withhold 25"));
     office.both_run(&format!("treasury move {treasury} m00001 {new}"));
-    office.write(
-        "day.csv",
-        &format!("member,address,shares\nm00002,,remove\nm2,{},3\n", all[2].address),
-    );
-    office.both_run(&format!("treasury import {treasury} day.csv --changes --yes"));
+    office.both_run(&format!("treasury rename {treasury} m00002 m2"));
     office.write("list.csv", "member,amount,retained,paid\nm00001,10,4,6\nm2,1,0,1\n");
     office.both_run(&format!("treasury pay {treasury} list.csv --id refund --rows 2 --total 11"));
     let long = "tax-".repeat(12);
