@@ -6,6 +6,7 @@
 
 **Cause.** `crates/replica/src/replica/laggards.rs` takes a producer whose height rises for one that is catching up, so the others wait for it after every few blocks, though it never votes in time.
 
-**Open.** No fix has been built. Asking that it gets closer would not do by itself: a producer that is slower than the chain gets closer only while the others wait, so they would never begin to. Stopping that producer ends the waits.
+**Fix.** Producers already report how long their syncs take. No block now waits for a needed voter whose syncs are too slow for any wait to help. See [the chain's pace](../the-chains-pace.md).
+Asking that it gets closer would not have done: a producer that is slower than the chain gets closer only while the others wait, so they would never begin to.
 
-**Test.** [`consensus/slow_disk_costs_slots_for_good`](../../tests/regression/cases/consensus/slow_disk_costs_slots_for_good.py), which is expected to fail.
+**Test.** [`consensus/slow_disk_costs_slots_for_good`](../../tests/regression/cases/consensus/slow_disk_costs_slots_for_good.py).

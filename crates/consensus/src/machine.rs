@@ -297,11 +297,12 @@ impl Consensus {
         }
         if rounds.1 > before.1 {
             self.actions.extend(finalized.clone().map(Action::Final));
-            self.pacing.finalized(rounds.1);
+            self.pacing.finalized();
         }
         if rounds.0 > before.0 {
             self.consider_waiting_for_finality();
         }
+        self.pacing.review_wait(round_of(&self.certified.anchor));
     }
 
     fn vote(&mut self, chain: &impl Chain) {

@@ -55,6 +55,27 @@ const ROOMY_SLOT_MS: Ms = 1_000;
 /// The wait for finality starts at one time-out and doubles this many times at most.
 const MAX_WAIT_DOUBLINGS: u32 = 4;
 
+/// A voter whose syncs take this much longer than a majority's misses the anchors of blocks that do not wait.
+/// In a roomy slot the second figure counts, since there a wait that was not needed costs nothing.
+const SLOW_SYNC_MS: Ms = 300;
+const DOUBTFUL_SYNC_MS: Ms = 100;
+/// Its confirm vote comes after so many syncs. It is waited for twice as long.
+const SYNCS_PER_BLOCK: u64 = 3;
+/// Blocks wait for it if those take no longer than any other wait for finality may, or than this.
+const BEARABLE_MS: Ms = 5_000;
+
+/// What the slowest disk of a final quorum means for finality.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Disk {
+    Quick,
+    /// Every block waits for it, for up to `wait_ms`.
+    Slow {
+        wait_ms: Ms,
+    },
+    /// No block waits, since that would cost nearly all of them.
+    Hopeless,
+}
+
 /// The lengths of time that follow from the block time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Timing {
@@ -75,6 +96,18 @@ impl Timing {
     /// How far finality may lag before waiting for it is given up.
     pub(crate) fn hopeful_blocks(&self) -> u64 {
         (HOPEFUL_MS / self.slot_ms).clamp(*HOPEFUL_BLOCKS.start(), *HOPEFUL_BLOCKS.end())
+    }
+
+    /// Judges a disk whose syncs take `excess_ms` longer than those of a majority.
+    pub(crate) fn judge_disk(&self, excess_ms: Ms) -> Disk {
+        let late_ms = SYNCS_PER_BLOCK.saturating_mul(excess_ms);
+        if excess_ms < if self.slot_ms < ROOMY_SLOT_MS { SLOW_SYNC_MS } else { DOUBTFUL_SYNC_MS } {
+            Disk::Quick
+        } else if late_ms <= BEARABLE_MS.max(self.timeout_ms << MAX_WAIT_DOUBLINGS) {
+            Disk::Slow { wait_ms: 2 * late_ms }
+        } else {
+            Disk::Hopeless
+        }
     }
 
     pub(crate) fn linger_ms(&self) -> Ms {
@@ -172,11 +205,12 @@ pub(crate) struct Pacing {
     passed: u64,
     /// The rounds in a row that failed because no majority could lead.
     futile: u64,
-    /// The round whose block should be final before the next is proposed, and how long to wait.
+    /// The round whose block should be an anchor before the next is proposed, and how long to wait.
     awaited: Option<(Round, Ms)>,
     wait_doublings: u32,
     /// Whether a final quorum is running blocks, so that those of it who lag gain by each wait.
     pub(crate) is_quorum_moving: bool,
+    pub(crate) slowest_disk: Disk,
     /// What the round was waiting for at the last poll.
     pub(crate) waits_for: Awaited,
     proposals: Measure,
@@ -202,6 +236,7 @@ impl Pacing {
             awaited: None,
             wait_doublings: 0,
             is_quorum_moving: false,
+            slowest_disk: Disk::Quick,
             waits_for: Awaited::Leader,
             proposals: Measure::default(),
             steps: Measure::default(),
@@ -270,21 +305,29 @@ impl Pacing {
         }
     }
 
-    /// Makes the next block wait for the one of `round` to be final.
+    /// Makes the next block wait for the one of `round` to be an anchor. Everyone then votes to finalize
+    /// that before they prepare the next.
     pub(crate) fn await_finality(&mut self, round: Round) {
-        self.awaited = Some((round, self.timing.timeout_ms << self.wait_doublings));
+        let least_ms = if let Disk::Slow { wait_ms } = self.slowest_disk { wait_ms } else { 0 };
+        self.awaited = Some((round, least_ms.max(self.timing.timeout_ms << self.wait_doublings)));
         self.wait_doublings = (self.wait_doublings + 1).min(MAX_WAIT_DOUBLINGS);
     }
 
-    pub(crate) fn finalized(&mut self, round: Round) {
-        self.awaited = self.awaited.filter(|(awaited, _)| *awaited > round);
+    /// Ends that wait if the `anchor` has come, or will not for a disk that is too slow.
+    pub(crate) fn review_wait(&mut self, anchor: Round) {
+        self.awaited
+            .take_if(|(awaited, _)| *awaited <= anchor || self.slowest_disk == Disk::Hopeless);
+    }
+
+    pub(crate) fn finalized(&mut self) {
         self.wait_doublings = self.wait_doublings.saturating_sub(1);
     }
 
-    /// When the round starts, given when its slot does, if that is known.
-    pub(crate) fn start(&self, slot_start: Option<Ms>) -> Ms {
+    /// When the round starts, given when its slot does, if that is known. The `gap_ms` from its parent to
+    /// that slot may be a slot of the epoch before.
+    pub(crate) fn start(&self, slot_start: Option<Ms>, gap_ms: Ms) -> Ms {
         // A parent is at most a slot ahead, so a later start means that this clock is wrong.
-        let latest = self.entered_at + 2 * self.timing.slot_ms;
+        let latest = self.entered_at + 2 * self.timing.slot_ms.max(gap_ms);
         let start = slot_start.unwrap_or(self.entered_at + self.timing.slot_ms);
         start.clamp(self.entered_at, latest) + self.awaited.map_or(0, |(_, wait)| wait)
     }

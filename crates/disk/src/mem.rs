@@ -22,6 +22,7 @@ struct Folder {
     files: BTreeMap<String, Arc<RwLock<Contents>>>,
     last_inode: u64,
     writes: u64,
+    syncs: u64,
     last_good_write: Option<u64>,
     capacity_bytes: Option<u64>,
     failed_reads: u64,
@@ -124,6 +125,11 @@ impl MemDisk {
     /// How many operations have tried to change the disk, syncs included.
     pub fn writes(&self) -> u64 {
         self.0.lock().writes
+    }
+
+    /// How often a file has been synced.
+    pub fn syncs(&self) -> u64 {
+        self.0.lock().syncs
     }
 
     /// Lets `writes` more operations succeed and fails all later ones. `None` mends the disk.
@@ -286,6 +292,7 @@ impl File for MemFile {
         let mut contents = self.contents.write();
         contents.bytes.truncate(size as usize);
         contents.synced = contents.bytes.len();
+        folder.syncs += 1;
         Ok(())
     }
 }

@@ -23,7 +23,7 @@ pub(super) async fn producers(api: App) -> Reply {
         vote_delay_ms: seen.vote_delay_ms,
         round_trip_ms: seen.round_trip_ms,
         clock_error_ms: seen.clock_error_ms,
-        strain: seen.vitals.and_then(|it| it.strain()).map(|strain| strain.name().into()),
+        strain: seen.strain.map(|strain| strain.name().into()),
         sync_ms: seen.vitals.map(|it| it.sync_ms),
         processor_wait_ms: seen.vitals.map(|it| it.processor_wait_ms),
         link_delay_ms: seen.vitals.map(|it| it.link_delay_ms),

@@ -16,7 +16,9 @@ use crate::freshness::Timekeeper;
 use crate::io::Port;
 use crate::limits::heartbeat_ms;
 use crate::peers::Peers;
-use crate::{Activity, Condition, HeldBatch, LoggedBlock, Peer, ProducerView, Vitals, window_ms};
+use crate::{
+    Activity, Condition, HeldBatch, LoggedBlock, Peer, ProducerView, Strain, Vitals, window_ms,
+};
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
 const SLOW_MS: u64 = 250;
@@ -34,11 +36,19 @@ struct Seen {
     absent: bool,
     /// The last block that the chain shows it to have made or voted for.
     height: Option<Height>,
-    /// A running mean of the time from a proposal to its prepare vote.
-    vote_delay_ms: Option<u64>,
-    /// The round of the last vote in that mean.
+    /// The times from its last few proposals to its prepare votes.
+    vote_delays_ms: Option<[u64; 3]>,
+    /// The round of the last of those.
     timed: Round,
     round_trip_ms: Option<u64>,
+}
+
+impl Seen {
+    /// Their median. A mean would long remember the one vote that waited out a halt.
+    fn vote_delay_ms(&self) -> Option<u64> {
+        let mut delays_ms = self.vote_delays_ms?;
+        Some(*delays_ms.select_nth_unstable(1).1)
+    }
 }
 
 #[derive(Debug)]
@@ -104,10 +114,11 @@ impl Health {
 
     /// Takes a vote that has arrived, or has left this node, `delay_ms` after its proposal came.
     pub(crate) fn voted(&mut self, vote: &Vote, delay_ms: u64) {
-        let Seen { vote_delay_ms, timed, .. } = &mut self.seen[vote.voter.index()];
+        let Seen { vote_delays_ms, timed, .. } = &mut self.seen[vote.voter.index()];
         if vote.block.round > *timed {
             *timed = vote.block.round;
-            *vote_delay_ms = Some(vote_delay_ms.map_or(delay_ms, |mean| (3 * mean + delay_ms) / 4));
+            let [_, earlier_ms, last_ms] = vote_delays_ms.unwrap_or([delay_ms; 3]);
+            *vote_delays_ms = Some([earlier_ms, last_ms, delay_ms]);
         }
     }
 
@@ -115,7 +126,7 @@ impl Health {
     /// the block of round `parent`, or its votes have lately taken over half a slot.
     pub(crate) fn is_entrance_late(&self, parent: Round, slot_ms: u64) -> bool {
         self.main_entrance.and_then(|id| self.seen.get(id.index())).is_some_and(|seen| {
-            seen.timed < parent || seen.vote_delay_ms.is_some_and(|ms| 2 * ms > slot_ms)
+            seen.timed < parent || seen.vote_delay_ms().is_some_and(|ms| 2 * ms > slot_ms)
         })
     }
 
@@ -134,7 +145,7 @@ impl Health {
     }
 
     fn slow_ms(&self) -> u64 {
-        2 * self.median(|it| it.vote_delay_ms) + SLOW_MS
+        2 * self.median(Seen::vote_delay_ms) + SLOW_MS
     }
 
     /// Over the producers of which the figure is known, and of two in the middle the lower.
@@ -153,6 +164,8 @@ pub(crate) struct Evidence<'a> {
     pub(crate) timekeeper: &'a Timekeeper,
     /// A follower has none.
     pub(crate) consensus: Option<&'a Consensus>,
+    /// The producers whose acknowledgements hold up this one's transactions.
+    pub(crate) holding_up: Vec<Peer>,
     /// The rest is about this node itself.
     pub(crate) activity: Activity,
     pub(crate) ready: bool,
@@ -211,8 +224,9 @@ impl Evidence<'_> {
     }
 
     fn producer_view(&self, id: ProducerId, slow_ms: u64) -> ProducerView {
-        let Seen { missed_turns, absent, height, vote_delay_ms, round_trip_ms, .. } =
-            self.health.seen[id.index()];
+        let seen = self.health.seen[id.index()];
+        let (Seen { missed_turns, absent, height, round_trip_ms, .. }, vote_delay_ms) =
+            (seen, seen.vote_delay_ms());
         let mut view = ProducerView {
             condition: if absent { Condition::Absent } else { Condition::Healthy },
             height,
@@ -221,6 +235,7 @@ impl Evidence<'_> {
             round_trip_ms: None,
             clock_error_ms: None,
             vitals: None,
+            strain: None,
         };
         let Some(consensus) = self.consensus else { return view };
         let (is_me, link) =
@@ -229,6 +244,9 @@ impl Evidence<'_> {
         // What a silent producer last said is no measurement of the present.
         let heard = link.filter(|_| is_heard);
         view.vitals = is_me.then(|| self.health.vitals()).or(heard.map(|it| it.status.vitals));
+        // Flow control keeps a thin link's queue short, so its own figures may show nothing.
+        let holds_up = is_heard && self.holding_up.contains(&Peer::Producer(id));
+        view.strain = view.vitals.and_then(|it| it.strain()).or(holds_up.then_some(Strain::Link));
         // A vote that waits for a hung disk never comes to be timed, and in a halt nobody falls behind.
         let is_hung = view.vitals.is_some_and(|it| u64::from(it.sync_ms) > slow_ms.max(HUNG_MS));
         view.condition = match consensus.fitness(id) {

@@ -164,6 +164,8 @@ pub struct ProducerView {
     pub clock_error_ms: Option<i64>,
     /// What it last said of its machine.
     pub vitals: Option<crate::Vitals>,
+    /// The part of it that cannot keep up, by those figures or because it holds up this node's batches.
+    pub strain: Option<crate::Strain>,
 }
 
 /// What is wrong with a producer, if anything.

@@ -6,7 +6,7 @@ use marrowgate_types::{Phase, Round, Vote};
 
 use super::{Consensus, Turn};
 use crate::entry::{furthest, leading_seat};
-use crate::pacing::{Awaited, FINALITY_LAG_BLOCKS, FUTILE_LAG_BLOCKS, Stage};
+use crate::pacing::{Awaited, Disk, FINALITY_LAG_BLOCKS, FUTILE_LAG_BLOCKS, Stage};
 use crate::peers::Peer;
 use crate::record::round_of;
 use crate::{Ask, Chain, Entry, Holding, Readiness, Standing};
@@ -91,14 +91,15 @@ impl Consensus {
     /// Starts the round, times it out and closes the roll call, when their times come.
     pub(super) fn keep_time(&mut self, chain: &impl Chain, tip: Holding) {
         if self.pacing.stage == Stage::Idle {
-            let slot_start = match tip {
-                _ if self.tip().round == self.round() => Some(0),
+            let (slot_start, gap_ms) = match tip {
+                _ if self.tip().round == self.round() => (Some(0), 0),
                 Holding::Held { time, .. } => {
-                    Some(self.clock.at(self.timing.next_slot_start(time)))
+                    let start = self.timing.next_slot_start(time);
+                    (Some(self.clock.at(start)), start.ms_since(time))
                 }
-                _ => None,
+                _ => (None, 0),
             };
-            if self.reached(self.pacing.start(slot_start)) {
+            if self.reached(self.pacing.start(slot_start, gap_ms)) {
                 self.progress();
             }
         }
@@ -110,8 +111,9 @@ impl Consensus {
         {
             self.pacing.stage = Stage::TimedOut;
             self.peers.close_roll_call(since);
-            self.blames_leader =
-                matches!(self.pacing.waits_for, Awaited::Leader | Awaited::Batches);
+            // The start of a halt is no leader's fault.
+            self.blames_leader = self.majority_can_lead()
+                && matches!(self.pacing.waits_for, Awaited::Leader | Awaited::Batches);
         }
         if self.pacing.stage == Stage::Idle && self.doubts_leader() {
             self.reached(self.pacing.entered_at + self.timing.timeout_ms);
@@ -217,16 +219,30 @@ impl Consensus {
         self.pacing.is_quorum_moving = is_moving;
     }
 
+    /// Reports how much longer a sync takes on the slowest disk that finality needs than on those of a
+    /// majority. That too only affects how long rounds wait.
+    pub fn set_sync_excess(&mut self, excess_ms: u64) {
+        self.pacing.slowest_disk = self.timing.judge_disk(excess_ms);
+    }
+
     /// A fast majority that prepares each block before the slower producers have confirmed the last
-    /// would never make an anchor, so now and then it lets them catch up.
+    /// would never make an anchor, so now and then it lets them catch up. One that says that its disk is
+    /// slow would fall behind again with the next block, so every block waits for that one.
     pub(super) fn consider_waiting_for_finality(&mut self) {
         let confirmed = self.certified.block(&self.certified.confirmed);
         let finalized = self.certified.block(&self.certified.finalized);
-        let is_in_reach = confirmed.height.0 <= finalized.height.0 + self.timing.hopeful_blocks()
+        let lag_blocks = confirmed.height.0.saturating_sub(finalized.height.0);
+        let is_hopeful = lag_blocks <= self.timing.hopeful_blocks();
+        let is_in_reach = is_hopeful
             || self.quorum_is_within(2 * FINALITY_LAG_BLOCKS)
             || self.pacing.is_quorum_moving;
-        let period = if is_in_reach { FINALITY_LAG_BLOCKS } else { FUTILE_LAG_BLOCKS };
-        if confirmed.height.0 >= finalized.height.0 + FINALITY_LAG_BLOCKS
+        let (least_lag_blocks, period) = match self.pacing.slowest_disk {
+            Disk::Hopeless => return,
+            Disk::Slow { .. } if is_hopeful => (1, 1),
+            _ if is_in_reach => (FINALITY_LAG_BLOCKS, FINALITY_LAG_BLOCKS),
+            _ => (FINALITY_LAG_BLOCKS, FUTILE_LAG_BLOCKS),
+        };
+        if lag_blocks >= least_lag_blocks
             && confirmed.height.0.is_multiple_of(period)
             && self.finality_is_possible()
             // Where a majority is a final quorum, nobody slower is needed.

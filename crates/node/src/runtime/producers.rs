@@ -74,7 +74,7 @@ pub(super) fn write(out: &mut DescriptorEncoder<'_>, view: &View) -> fmt::Result
     Strain::ALL.into_iter().try_for_each(|(strain, part)| {
         let help = format!("1 if its {part} cannot keep up");
         each.write(&format!("producer_{part}_strained"), &help, |it| {
-            Some(ConstGauge::new(i64::from(it.vitals?.strain() == Some(strain))))
+            it.vitals.map(|_| ConstGauge::new(i64::from(it.strain == Some(strain))))
         })
     })
 }

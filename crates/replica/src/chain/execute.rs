@@ -128,7 +128,7 @@ impl Chain {
             }
             (Stage::Wanted, Stored::No) => {
                 candidate.gather(around.io.roomiest, around.io.uptime_ms, |hash| {
-                    around.batches.get(hash)
+                    around.batches.get_named(hash)
                 });
             }
             _ => {}

@@ -1,6 +1,6 @@
 //! The heartbeat, which shows whether links work, and closes those that are silent or unused.
 
-use super::Peers;
+use super::{Link, Peers};
 use crate::io::Io;
 use crate::limits::{MAX_REFERRALS, heartbeat_ms};
 use crate::{Counters, Endpoint, Message, Peer, Place, Tending};
@@ -77,6 +77,10 @@ impl Peers {
     ) {
         let now_ms = io.uptime_ms;
         self.links.values_mut().for_each(|link| link.joins = 0);
+        let is_heard = |peer: Peer, link: &Link| {
+            peer.producer().is_some() && !link.is_quiet(io.params, now_ms)
+        };
+        self.producers_heard = self.matching(is_heard).len();
         self.shunned.retain(|_, until_ms| *until_ms > now_ms);
         for peer in self.matching(|_, link| link.heard_ms + SILENT_MS <= now_ms) {
             counters.dropped_peers += 1;

@@ -125,6 +125,8 @@ impl Link {
 #[derive(Debug, Default)]
 pub(crate) struct Peers {
     pub(crate) links: BTreeMap<Peer, Link>,
+    /// How many producers were not quiet at the last heartbeat.
+    pub(crate) producers_heard: usize,
     /// Peers that sent bad data or did not deliver, with the uptime at which they may try again.
     pub(crate) shunned: BTreeMap<Peer, u64>,
     /// The followers that this node has lately had no room to feed, with when it first and last said so.

@@ -216,7 +216,7 @@ impl Custody {
             match requests.iter().position(|it| it.id == id && it.asked.contains(&from)) {
                 Some(at) if kept => {
                     let request = requests.remove(at);
-                    window.receipt(from, request.name(), 0);
+                    window.presume(from, request.name());
                     has_moved = terms.forwards;
                     self.late_grants += u64::from(*is_late);
                     match is_late {

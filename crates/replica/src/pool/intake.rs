@@ -8,12 +8,12 @@ use std::sync::Arc;
 use hashbrown::HashSet;
 use marrowgate_store::intact;
 use marrowgate_store::segments::Location;
-use marrowgate_types::{BlockHash, Height, Transaction, Units};
+use marrowgate_types::{BatchKind, BlockHash, Height, Transaction, Units};
 use parking_lot::Mutex;
 
 use self::visit::Visit;
 use super::custody::Withheld;
-use super::overload::MAX_QUEUED_BYTES;
+use super::overload::{LastBlock, MAX_QUEUED_BYTES};
 use super::{Around, Exchange, Mempool};
 use crate::chain::batches::waiting_bytes_per_block;
 use crate::io::Io;
@@ -43,6 +43,7 @@ pub(super) struct Intake {
     /// before the first.
     reading_back: Option<usize>,
     pub(super) load: Load,
+    pub(super) last_block: LastBlock,
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
     pub(super) oldest: Option<Location>,
     repeats_taken: u64,
@@ -76,6 +77,7 @@ impl Intake {
             undoing,
             reading_back,
             load,
+            last_block: LastBlock::default(),
             oldest,
             repeats_taken: 0,
             shown: 0,
@@ -212,7 +214,8 @@ impl Mempool {
         let resending =
             around.ready && !is_backed_up && !self.outbox.is_upstream_behind(&around.io);
         let resend = if resending { resend_weight(around.io.params) } else { Units::ZERO };
-        let is_ready = around.ready;
+        let (is_ready, params) = (around.ready, around.io.params);
+        let last = blocks.last().map(|it| it.batches.iter().map(|it| it.weight(params)).sum());
         let settle = move || {
             let mut inbox = inbox.lock();
             fork.into_iter().for_each(|fork| inbox.rewind(fork));
@@ -222,6 +225,12 @@ impl Mempool {
         let reads_back = fork.is_some() || self.intake.reading_back.is_none();
         *self.intake.reading_back.get_or_insert(0) += usize::from(reads_back);
         around.run(JobKind::Settle, settle, move |mempool, around, report| {
+            if let Some(weight) = last {
+                let pooled =
+                    [mempool.intake.load, report.load].map(|it| it.weight(BatchKind::Ordinary));
+                mempool.intake.last_block =
+                    LastBlock::new(weight, around.batches.capacity(), pooled);
+            }
             if reads_back {
                 mempool.intake.reading_back.iter_mut().for_each(|jobs| *jobs -= 1);
                 around.io.act(Action::Publish(Update::Fresh));

@@ -119,14 +119,32 @@ impl Around<'_> {
     }
 
     /// The producers that batches are sent to. One that is silent or far behind would only queue
-    /// them, and fetches what it needs with the blocks.
+    /// them, and fetches what it needs with the blocks. But one that finality needs gets them however
+    /// far behind it is, so that its acknowledgements set the pace and it can catch up.
     fn recipient_links(&self) -> impl Iterator<Item = (Peer, &Link)> + Clone {
+        let heard =
+            self.peers.links.iter().map(|(&peer, link)| (peer, link)).filter(|&(peer, link)| {
+                self.is_mesh(peer) && !link.is_quiet(self.io.params, self.io.uptime_ms)
+            });
         let height = self.chain.confirmed().block.height.0;
-        let least = height.saturating_sub(blocks_in(self.io.params, 4_000, 3));
-        self.peers.links.iter().map(|(&peer, link)| (peer, link)).filter(move |&(peer, link)| {
-            let keeps_up = link.status.confirmed.0 >= least;
-            self.is_mesh(peer) && keeps_up && !link.is_quiet(self.io.params, self.io.uptime_ms)
-        })
+        let mut least = height.saturating_sub(blocks_in(self.io.params, 4_000, 3));
+        let (heights, needed) = (
+            heard.clone().map(|(_, it)| it.status.confirmed.0),
+            self.io.committee.final_quorum() - 1,
+        );
+        if heights.clone().filter(|&it| it >= least).count() < needed {
+            let mut heights = Vec::from_iter(heights);
+            heights.sort_unstable();
+            least = heights.get(heights.len().saturating_sub(needed)).map_or(0, |&it| it);
+        }
+        heard.filter(move |(_, link)| link.status.confirmed.0 >= least)
+    }
+
+    /// How many producers a batch's sample is drawn from. With few to spare, one that it leaves out may
+    /// be the one that sets the pace, so then each stands only for itself.
+    fn sampled_producers(&self) -> usize {
+        let (size, quorum) = (self.io.producers, self.io.committee.final_quorum());
+        if 2 * (self.peers.producers_heard + 1) >= size + quorum { size } else { 1 }
     }
 
     /// The nodes that could keep this one's transactions: a producer's peers, or a follower's
@@ -252,7 +270,7 @@ impl Mempool {
             }
             Exchange::Piece(piece) => self.take_piece(around, from, piece),
             Exchange::Receipts(names) => {
-                names.into_iter().for_each(|name| self.outbox.receipt(&around.io, from, name));
+                names.into_iter().for_each(|name| self.outbox.receipt(around, from, name));
             }
         }
     }
@@ -260,7 +278,7 @@ impl Mempool {
     /// Takes a batch that has come whole.
     fn take_sent_batch(&mut self, around: &mut Around<'_>, from: Peer, batch: HeldBatch) {
         if around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES {
-            self.receipts.owe(&around.io, from, batch.hash().0);
+            self.receipts.owe(around, from, batch.hash().0);
         }
         self.take_batch(around, batch);
     }
@@ -288,7 +306,7 @@ impl Mempool {
             let room = self.budgets(around);
             let has_room = |bulky| if bulky { room.bulky_bytes } else { room.ordinary_bytes } > 0;
             let due = self.withheld.extract_if(.., |&mut (.., bulky)| has_room(bulky));
-            due.for_each(|(peer, name, _)| self.receipts.owe(&around.io, peer, name));
+            due.for_each(|(peer, name, _)| self.receipts.owe(around, peer, name));
         }
         self.receipts.send(&mut around.io);
     }
@@ -344,11 +362,22 @@ impl Mempool {
         self.outbox.bytes() as u64
     }
 
+    /// The producers that keep this one from sending, and so from taking, all that it is offered.
+    pub(crate) fn holding_up(&self, params: &Params, now_ms: u64) -> Vec<Peer> {
+        self.outbox.holding_up(params, now_ms)
+    }
+
     /// How much more the node may take.
     fn budgets(&mut self, around: &Around<'_>) -> Budgets {
         let keepers_bytes = self.custody.room_bytes(&around.io, &self.outbox.window);
         let (pool_bytes, measures) = (self.pool_bytes, self.outbox.measure(around));
-        Budgets::of(around.io.params, Measures { keepers_bytes, pool_bytes, ..measures })
+        let last_block = self.intake.last_block;
+        // What a block with room has passed over has not reached the leaders, and competes with nothing.
+        let others = around.batches.others_weight(if last_block.is_full { u64::MAX } else { 1 });
+        Budgets::of(
+            around.io.params,
+            Measures { keepers_bytes, pool_bytes, last_block, others, ..measures },
+        )
     }
 
     pub(crate) fn door(&self) -> Door {

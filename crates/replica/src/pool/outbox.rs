@@ -9,18 +9,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use marrowgate_types::{Batch, BatchHash, BatchKind, Slots, Timestamp, Transaction, Units};
+use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Slots, Timestamp, Transaction, Units};
 
 use super::Around;
 use super::overload::{Backlog, Measures};
 use super::queue::Queue;
 use super::receipts::stands_for;
-use super::spreader::{MANY_PRODUCERS, Spreader};
+use super::spreader::{MANY_PRODUCERS, SMALL_BYTES, Spreader};
 use super::window::{Name, Window};
 use crate::chain::batches::{Batches, waiting_batch_bytes};
 use crate::io::Io;
-use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, fill};
-use crate::pool::inbox::{Class, Pending};
+use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, fill, window_ms};
+use crate::pool::inbox::{BULKY_BYTES, Class, Pending};
 use crate::wire::pace::forwarded_bytes_per_s;
 use crate::{Allowance, HeldBatch, LoggedBlock, Message, Peer, Pool, WaitStage};
 
@@ -35,8 +35,11 @@ const PIECES_GAP_MS: u64 = 100;
 /// Among many producers, a busy author of whole batches lets so many steps pass between seals.
 /// Each of them gets a message from every author.
 const STEPS_AMONG_MANY: u64 = 3;
-/// However small the window, a batch may be this large.
+/// However many copies it takes, a batch may be this large. In a window that has shrunk it may be less,
+/// but is still too large to go unacknowledged.
 const LEAST_BATCH_BYTES: usize = 16 << 10;
+/// A queue that is held up may hold this much, since a window is small until it has been used.
+const LEAST_QUEUE_BYTES: usize = 192 << 10;
 /// Voters who get batches this part of a slot late still vote in time. Waiting for them costs the
 /// senders less than leaving those batches out, which costs a whole slot.
 const HARMLESS_PARTS: u64 = 3;
@@ -58,6 +61,8 @@ pub(super) struct Outbox {
     seal_at: Option<Timestamp>,
     /// For each own batch that awaits a block, when its first transaction was admitted.
     admitted: BTreeMap<BatchHash, Timestamp>,
+    /// When the window had last held a queue up for more than a burst.
+    backed_up_ms: Option<u64>,
     forward_at_ms: u64,
     forwarded: Allowance,
     /// What a follower has forwarded and when, until its upstream has checked that or something later.
@@ -118,11 +123,23 @@ impl Outbox {
     }
 
     /// Notes that a peer has checked what this node sent it.
-    pub(super) fn receipt(&mut self, io: &Io<'_>, from: Peer, name: Name) {
-        self.window.receipt(from, name, stands_for(from, name, io.producers));
+    pub(super) fn receipt(&mut self, around: &Around<'_>, from: Peer, name: Name) {
+        self.window.receipt(
+            from,
+            name,
+            stands_for(from, name, around.sampled_producers()),
+            around.io.uptime_ms,
+        );
         if let Some(at) = self.unchecked.iter().position(|it| it.0 == name) {
             self.unchecked.drain(..=at);
         }
+    }
+
+    /// The peers whose acknowledgements have lately kept transactions waiting here.
+    pub(super) fn holding_up(&self, params: &Params, now_ms: u64) -> Vec<Peer> {
+        let since_ms = now_ms.saturating_sub(window_ms(params));
+        let stragglers = self.window.stragglers(since_ms);
+        stragglers.filter(|_| self.backed_up_ms > Some(since_ms)).collect()
     }
 
     /// The weight of the cancels in this node's queue and batches, and in the other authors' batches.
@@ -134,19 +151,34 @@ impl Outbox {
     /// What the controller of overload needs to know of the outbox and the batches.
     pub(super) fn measure(&mut self, around: &Around<'_>) -> Measures {
         let now_ms = around.io.uptime_ms;
+        // Without a majority the links set no pace, and only the pool's bound holds.
+        let is_halted = around.io.is_producer() && !self.spreader.has_majority(&around.io);
         let [ordinary, bulky] = [Class::Ordinary, Class::Bulky].map(|class| {
+            if is_halted {
+                return Backlog::default();
+            }
             let queue = &self.queues[class as usize];
             let held_up =
                 queue.held_up_ms.filter(|since_ms| Backlog::is_lasting(now_ms - since_ms));
             let drained_per_s = held_up.map(|_| {
                 self.window.drained_in(1_000) / self.spreader.copies(around, queue.bytes).max(1)
             });
-            Backlog { bytes: queue.bytes, waited_ms: queue.waited_ms(now_ms), drained_per_s }
+            let least_bytes = match around.io.is_producer() {
+                true => self.window.scaled(LEAST_QUEUE_BYTES),
+                false => LEAST_QUEUE_BYTES,
+            };
+            Backlog {
+                bytes: queue.bytes,
+                waited_ms: queue.waited_ms(now_ms),
+                drained_per_s,
+                least_bytes,
+            }
         });
         let (own_cancels, other_cancels) = self.cancels_weight(around.batches);
         let above = around.upstream.and_then(|peer| around.peers.links.get(&peer));
         Measures {
             is_producer: around.io.is_producer(),
+            producers: around.io.producers as u64,
             capacity: around.batches.capacity(),
             ordinary,
             bulky,
@@ -181,6 +213,11 @@ impl Outbox {
             return self.seal_at = None;
         }
         self.seal(around, self.seal_at.is_some_and(|at| at <= around.io.now));
+        let (mut held_up, now_ms) =
+            (self.queues.iter().filter_map(|it| it.held_up_ms), around.io.uptime_ms);
+        if held_up.any(|since_ms| Backlog::is_lasting(now_ms - since_ms)) {
+            self.backed_up_ms = Some(now_ms);
+        }
         let bytes = self.bytes();
         let in_pieces = self.spreader.pieces_needed(around, bytes).is_some();
         let busy = bytes >= if in_pieces { BUSY_PIECES_BYTES } else { BUSY_BYTES };
@@ -217,7 +254,7 @@ impl Outbox {
         let (limit, now_ms) = (batch_weight(around.io.params), around.io.uptime_ms);
         let Self { pool, queues, window, spreader, admitted, .. } = self;
         spreader.look(around);
-        let landed = window.update(now_ms, spreader.enough());
+        let landed = window.update(now_ms, spreader.enough(&around.io));
         around.timed.extend(landed.into_iter().map(|ms| (WaitStage::Spreading, ms)));
         spreader.repair(around, window);
         for (class, queue) in Class::ALL.into_iter().zip(queues) {
@@ -225,13 +262,15 @@ impl Outbox {
                 (all || queue.held_up_ms.is_some() || queue.weight >= limit)
                     && (around.ready || class.kind().is_pressing())
                     && around.batches.may_send(class.kind()),
-                has_room(window, class),
+                has_room(window, class)
+                    && (class.kind() != BatchKind::Ordinary || spreader.is_heeded(around)),
                 now_ms,
             ) {
                 let share = window
                     .flight_bytes(class.in_background())
                     .checked_div(spreader.copies(around, queue.bytes));
-                let mut most_bytes = share.unwrap_or(usize::MAX).max(LEAST_BATCH_BYTES);
+                let least_bytes = window.scaled(LEAST_BATCH_BYTES).max(SMALL_BYTES + BULKY_BYTES);
+                let mut most_bytes = share.unwrap_or(usize::MAX).max(least_bytes);
                 if class == Class::Waiting {
                     most_bytes = most_bytes.min(waiting_batch_bytes(around.io.params) as usize);
                 }
@@ -306,8 +345,6 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::Params;
-
     use super::*;
 
     fn seals_in_a_slot(params: &Params, most_steps: u64) -> Vec<u64> {

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::Exchange;
 use super::window::Name;
+use super::{Around, Exchange};
 use crate::io::Io;
 use crate::limits::MAX_RECEIPTS;
 pub(super) use crate::sample::stands_for;
@@ -21,8 +21,10 @@ const LATE_MS: u64 = 600;
 pub(super) struct Receipts(BTreeMap<Peer, (u64, Vec<Name>)>);
 
 impl Receipts {
-    pub(super) fn owe(&mut self, io: &Io<'_>, peer: Peer, name: Name) {
-        let may_wait = peer.producer().is_some() && stands_for(io.me, name, io.producers) == 0;
+    pub(super) fn owe(&mut self, around: &Around<'_>, peer: Peer, name: Name) {
+        let io = &around.io;
+        let may_wait =
+            peer.producer().is_some() && stands_for(io.me, name, around.sampled_producers()) == 0;
         let by_ms = io.uptime_ms + if may_wait { LATE_MS } else { 0 };
         let (due_ms, names) = self.0.entry(peer).or_insert((by_ms, Vec::new()));
         *due_ms = by_ms.min(*due_ms);

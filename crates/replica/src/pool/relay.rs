@@ -131,7 +131,7 @@ impl Mempool {
         }
         if around.batches.knows(batch) {
             if from_author {
-                self.receipts.owe(&around.io, from, batch.0);
+                self.receipts.owe(around, from, batch.0);
             }
             return;
         }
@@ -157,7 +157,7 @@ impl Mempool {
                 mempool.relay.joining_bytes -= length as usize;
                 match joined {
                     Some(joined) => {
-                        mempool.receipts.owe(&around.io, Peer::Producer(author), batch.0);
+                        mempool.receipts.owe(around, Peer::Producer(author), batch.0);
                         mempool.take_batch(around, joined);
                     }
                     None => {

@@ -7,17 +7,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::BatchHash;
+use marrowgate_types::{BatchHash, BatchKind};
 
 use super::window::Window;
 use super::{Around, Exchange};
 use crate::io::Io;
-use crate::limits::{batch_interval_ms, blocks_in};
+use crate::limits::{batch_interval_ms, blocks_in, window_ms};
 use crate::wire::piece::{Piece, least_needed};
 use crate::{HeldBatch, Message, Peer};
 
 /// A whole batch up to this size gets no receipts, which would cost nearly as much as it does.
 pub(super) const SMALL_BYTES: usize = 4 << 10;
+/// Authors whose batches get into no block stop at this much between them.
+const UNHEEDED_BYTES: usize = 256 << 10;
 /// An author is busy when whole copies would make it send this many times what it receives. So
 /// only a few are at once, which bounds the pieces: each batch is a message between every pair.
 const BUSY_COPIES: usize = 4;
@@ -43,9 +45,17 @@ pub(super) struct Spreader {
     joinings: u64,
     /// For each of this producer's batches, that count when it was last sent.
     sent: BTreeMap<BatchHash, u64>,
+    /// Its ordinary batches that await a block, the oldest first.
+    sealed: Vec<Sealed>,
     /// When to look for batches that somebody lacks, if there may be any.
     repair_ms: Option<u64>,
     lately: Lately,
+}
+
+struct Sealed {
+    hash: BatchHash,
+    bytes: usize,
+    at_ms: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -109,9 +119,25 @@ impl Spreader {
         self.sent.is_empty()
     }
 
-    /// How many must hold a batch. The slowest third are never waited for.
-    pub(super) fn enough(&self) -> usize {
-        self.recipients.len() * 2 / 3
+    /// How many others must hold a batch before more is sent: those that make a final quorum with this
+    /// producer, or all that it reaches. So a slow producer sets the pace only if the chain needs it.
+    pub(super) fn enough(&self, io: &Io<'_>) -> usize {
+        self.recipients.len().min(io.committee.final_quorum() - 1)
+    }
+
+    pub(super) fn has_majority(&self, io: &Io<'_>) -> bool {
+        self.recipients.len() + 1 >= io.committee.majority()
+    }
+
+    /// Whether more may be sealed without piling up outside blocks. Little may while this producer
+    /// reaches no majority, or blocks leave its batches waiting. The rest stays in the outbox, from
+    /// where it leaves at the window's pace.
+    pub(super) fn is_heeded(&self, around: &Around<'_>) -> bool {
+        let patience_ms =
+            if self.has_majority(&around.io) { window_ms(around.io.params) } else { 0 };
+        let overdue =
+            self.sealed.iter().take_while(|it| it.at_ms + patience_ms <= around.io.uptime_ms);
+        overdue.map(|it| it.bytes).sum::<usize>() < UNHEEDED_BYTES / around.io.producers
     }
 
     /// How many pieces would restore the next batch of `bytes`, if it is to go as pieces.
@@ -137,7 +163,8 @@ impl Spreader {
 
     /// How many times its size the next batch of about `bytes` would cost this producer.
     pub(super) fn copies(&mut self, around: &Around<'_>, bytes: usize) -> usize {
-        let relays = self.recipients.len();
+        // One that is cut off will owe its copies when it returns.
+        let relays = self.recipients.len().max(around.io.committee.majority() - 1);
         relays.div_ceil(self.pieces_needed(around, bytes).unwrap_or(1))
     }
 
@@ -152,6 +179,10 @@ impl Spreader {
         let all = self.recipients.keys().copied().collect();
         self.send(around, window, &batch, all, in_background);
         self.count(&around.io, batch.size_bytes(), true);
+        if batch.kind() == BatchKind::Ordinary {
+            let (hash, bytes, at_ms) = (batch.hash(), batch.size_bytes(), around.io.uptime_ms);
+            self.sealed.push(Sealed { hash, bytes, at_ms });
+        }
         around.hold(batch);
     }
 
@@ -186,7 +217,7 @@ impl Spreader {
         };
         if bytes > 0 && (needed.is_some() || !is_small) {
             window.send(batch.hash().0, bytes, in_background, around.io.uptime_ms);
-            holders.into_iter().for_each(|&peer| window.receipt(peer, batch.hash().0, 0));
+            holders.into_iter().for_each(|&peer| window.presume(peer, batch.hash().0));
         }
         let Some(needed) = needed else {
             around.io.send(lacking, &Message::Batches(vec![batch.clone()]));
@@ -204,11 +235,15 @@ impl Spreader {
     /// Forgets the batches that are confirmed, and counts as unsent those that several blocks have
     /// passed over.
     pub(super) fn review(&mut self, around: &mut Around<'_>, window: &mut Window) {
-        for (&hash, _) in self.sent.iter().filter(|(hash, _)| around.batches.get(**hash).is_none())
+        // A block shows that a final quorum has its batches only while finality keeps up.
+        let keeps_up =
+            around.chain.finalized().block.height.next() >= around.chain.confirmed().block.height;
+        for hash in self.sent.keys().filter(|&&hash| keeps_up && around.batches.get(hash).is_none())
         {
-            self.recipients.keys().for_each(|&peer| window.receipt(peer, hash.0, 0));
+            self.recipients.keys().for_each(|&peer| window.presume(peer, hash.0));
         }
         self.sent.retain(|&hash, _| around.batches.get(hash).is_some());
+        self.sealed.retain(|it| around.batches.get(it.hash).is_some());
         let overdue = around.batches.own(blocks_in(around.io.params, 2_000, 8));
         for hash in overdue.map(|batch| batch.hash()).collect::<Vec<_>>() {
             around.batches.resent(hash);
@@ -230,7 +265,7 @@ impl Spreader {
             let sent = self.sent.get(&batch.hash()).copied().unwrap_or(0);
             let lacking = self.recipients.iter().filter(|(_, it)| it.joining > sent);
             let lacking: Vec<_> = lacking.map(|(&peer, _)| peer).collect();
-            let is_held = self.recipients.len() - lacking.len() >= self.enough().max(1);
+            let is_held = self.recipients.len() - lacking.len() >= self.enough(&around.io).max(1);
             if lacking.is_empty() || is_held && batch.size_bytes() > SMALL_BYTES {
                 continue;
             }

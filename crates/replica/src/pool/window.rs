@@ -8,7 +8,7 @@
 //! It changes only when a flight ends, and shrinks only by a part then. So it outlasts the gaps between
 //! a producer's batches, and the receivers' pause at each block.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::Peer;
 
@@ -16,10 +16,13 @@ use crate::Peer;
 const QUEUE_MS: u64 = 120;
 /// The window of a node that has been idle: 20 ms of 100 Mbit/s.
 const LEAST_BYTES: usize = 256 << 10;
-/// On a thin link that is seconds. So each flight of a follower that takes this long halves the
-/// window, down to the second figure, and quick ones earn it back.
-const CRAWLING_MS: u64 = 2_000;
+/// On a thin link that is seconds. So each flight that crawls halves the window, down to this, and quick
+/// ones earn it back.
 const THINNEST_BYTES: usize = 16 << 10;
+/// A flight crawls if it takes about as long as a round waits for a batch, or on a link that stalls the
+/// second time.
+const CRAWLING_MS: u64 = 500;
+const STALLED_MS: u64 = 2_000;
 /// Until a flight has landed, the quickest is taken to be this.
 const FIRST_GUESS_MS: u64 = 500;
 /// A flight that has not landed in this time is lost, and nothing of it is still queued.
@@ -34,9 +37,18 @@ struct Flight {
     bytes: usize,
     in_background: bool,
     sent_ms: u64,
-    holders: BTreeSet<Peer>,
+    /// With the time that each has taken, if it has said that it holds it.
+    holders: BTreeMap<Peer, Option<u64>>,
     /// How many peers those of them who are its sample stand for.
     represented: usize,
+}
+
+impl Flight {
+    /// A queue on this node's own line would have delayed every holder alike.
+    fn stragglers(&self) -> impl Iterator<Item = Peer> {
+        let late_ms = self.holders.values().flatten().min().map(|first_ms| 2 * first_ms + QUEUE_MS);
+        self.holders.iter().filter(move |&(_, &ms)| ms > late_ms).map(|(&peer, _)| peer)
+    }
 }
 
 pub(super) struct Window {
@@ -45,11 +57,15 @@ pub(super) struct Window {
     landed: VecDeque<(u64, usize)>,
     landed_bytes: usize,
     size_bytes: usize,
+    /// It is no smaller than the first, which is the second unless flights have crawled.
     least_bytes: usize,
+    idle_bytes: usize,
     quickest_ms: u64,
     latest_ms: u64,
     /// Whether all flights share one link, on which a lost packet holds them all up for a round trip.
     stalls: bool,
+    /// When a flight last waited for each.
+    stragglers: BTreeMap<Peer, u64>,
 }
 
 impl Default for Window {
@@ -61,9 +77,11 @@ impl Default for Window {
             landed_bytes,
             size_bytes: LEAST_BYTES,
             least_bytes: LEAST_BYTES,
+            idle_bytes: LEAST_BYTES,
             quickest_ms: FIRST_GUESS_MS,
             latest_ms,
             stalls,
+            stragglers: BTreeMap::new(),
         }
     }
 }
@@ -83,12 +101,20 @@ impl Window {
         self.size_bytes * ms as usize / self.horizon_ms().max(self.latest_ms) as usize
     }
 
-    /// From now on it is no smaller than `bytes`, if that is more than an idle node's.
+    /// From now on it is no smaller than `bytes` while flights are quick, if that is more than an idle node's.
     pub(super) fn keep_at_least(&mut self, bytes: usize) {
-        let before = std::mem::replace(&mut self.least_bytes, bytes.max(LEAST_BYTES));
         // What it had only as its least was never earned.
-        let earned = if self.size_bytes == before { 0 } else { self.size_bytes };
+        let earned = if self.size_bytes == self.least_bytes { 0 } else { self.size_bytes };
+        let has_crawled = self.least_bytes < self.idle_bytes;
+        self.idle_bytes = bytes.max(LEAST_BYTES);
+        self.least_bytes =
+            self.idle_bytes.min(if has_crawled { self.least_bytes } else { usize::MAX });
         self.size_bytes = earned.max(self.least_bytes);
+    }
+
+    /// As much of `bytes` as crawling flights have left of an idle node's window.
+    pub(super) fn scaled(&self, bytes: usize) -> usize {
+        bytes * self.size_bytes.min(LEAST_BYTES) / LEAST_BYTES
     }
 
     /// Whether more may be sent. The background yields to the rest and leaves the queues shorter, but
@@ -146,7 +172,7 @@ impl Window {
     }
 
     pub(super) fn send(&mut self, name: Name, bytes: usize, in_background: bool, sent_ms: u64) {
-        let holders = BTreeSet::new();
+        let holders = BTreeMap::new();
         self.flights.push_back(Flight {
             name,
             bytes,
@@ -157,11 +183,24 @@ impl Window {
         });
     }
 
-    /// Notes that a peer holds a flight, and `stands_for` so many.
-    pub(super) fn receipt(&mut self, from: Peer, name: Name, stands_for: usize) {
+    /// Notes that a peer says that it holds a flight, and `stands_for` so many.
+    pub(super) fn receipt(&mut self, from: Peer, name: Name, stands_for: usize, now_ms: u64) {
         for flight in self.flights.iter_mut().filter(|flight| flight.name == name) {
-            flight.represented += stands_for * usize::from(flight.holders.insert(from));
+            let is_new = flight.holders.insert(from, Some(now_ms - flight.sent_ms)).is_none();
+            flight.represented += stands_for * usize::from(is_new);
         }
+    }
+
+    /// Notes that a peer holds a flight which it will not acknowledge, or need not.
+    pub(super) fn presume(&mut self, holder: Peer, name: Name) {
+        for flight in self.flights.iter_mut().filter(|flight| flight.name == name) {
+            flight.holders.entry(holder).or_default();
+        }
+    }
+
+    /// The peers that a flight has waited for from `since_ms` on, long after another had it.
+    pub(super) fn stragglers(&self, since_ms: u64) -> impl Iterator<Item = Peer> {
+        self.stragglers.iter().filter(move |&(_, &at_ms)| at_ms >= since_ms).map(|(&peer, _)| peer)
     }
 
     /// Lands the flights that `enough` peers hold, and lets time pass. Gives the time that each took.
@@ -172,6 +211,12 @@ impl Window {
         {
             self.landed_bytes -= bytes;
         }
+        let (quick_ms, crawling_ms) = match self.stalls {
+            true => (horizon_ms, STALLED_MS),
+            false => {
+                (horizon_ms.max(CRAWLING_MS - QUEUE_MS), CRAWLING_MS.max(horizon_ms + QUEUE_MS))
+            }
+        };
         self.flights.retain(|flight| {
             let has_landed = flight.holders.len().max(flight.represented) >= enough.max(1);
             let took_ms = now_ms - flight.sent_ms;
@@ -182,12 +227,13 @@ impl Window {
                 self.landed.push_back((now_ms, flight.bytes));
                 self.landed_bytes += flight.bytes;
                 times_ms.push(took_ms);
+                self.stragglers.extend(flight.stragglers().map(|peer| (peer, now_ms)));
             }
-            if self.stalls && took_ms >= CRAWLING_MS {
+            if took_ms >= crawling_ms {
                 self.least_bytes = (self.least_bytes / 2).max(THINNEST_BYTES);
                 self.size_bytes /= 2;
-            } else if self.stalls && took_ms <= horizon_ms {
-                self.least_bytes = (self.least_bytes + flight.bytes).min(LEAST_BYTES);
+            } else if took_ms <= quick_ms {
+                self.least_bytes = (self.least_bytes + flight.bytes).min(self.idle_bytes);
             }
             // Slow flights that add up to a window take half of it.
             let cut_bytes = if took_ms > horizon_ms { flight.bytes / 2 } else { 0 };
@@ -214,7 +260,7 @@ mod tests {
         let (mut free_us, mut sent, mut longest_ms) = (0, 0, 0);
         for now_ms in 0..10_000 {
             while let Some((_, name)) = receipts.pop_front_if(|(at, _)| *at <= now_ms) {
-                window.receipt(Peer::Producer(ProducerId(1)), name, 1);
+                window.receipt(Peer::Producer(ProducerId(1)), name, 1, now_ms);
             }
             window.update(now_ms, 1);
             while window.has_room(false) {
@@ -247,7 +293,7 @@ mod tests {
         for (name, queued_ms, has_room) in [(1, 0, true), (2, 61, false), (3, 60, true)] {
             let sent_ms = 300 * u64::from(name);
             window.send([name; 32], 1, true, sent_ms);
-            window.receipt(Peer::Producer(ProducerId(1)), [name; 32], 1);
+            window.receipt(Peer::Producer(ProducerId(1)), [name; 32], 1, sent_ms);
             window.update(sent_ms + 100 + queued_ms, 1);
             assert_eq!(window.has_room_for_bulk(), has_room);
         }

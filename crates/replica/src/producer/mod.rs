@@ -26,9 +26,6 @@ use crate::stages::Stages;
 use crate::succession::Succession;
 use crate::{Abridged, Config, Halt, Job, JobKind, Lane, Message, Packet, Peer, Tip, WaitStage};
 
-/// Each proposal that fails on one parent halves the next, down to this many halvings. If blocks
-/// are too heavy for the machines, the chain then slows down instead of stopping.
-const MAX_HALVINGS: usize = 4;
 /// A producer counts as voting while its last vote is on the last block or the one before, or
 /// within this much of the chain, and its word of the chain is no older than a slot and this.
 const VOTE_LAG_MS: u64 = 1_000;
@@ -95,9 +92,14 @@ impl Turn {
         tree.candidates().filter(|(_, it)| it.block.parent == self.parent.hash).count()
     }
 
-    /// The most that its batches may weigh, where the producers have that `capacity`.
-    pub(crate) fn budget(&self, tree: &Tree, capacity: Units) -> Units {
-        Units(capacity.0 >> self.failures(tree).min(MAX_HALVINGS))
+    /// The most that its batches may weigh, where the producers have that `capacity` and so much is
+    /// `waiting`. One failure may be its leader's fault. Each further one leaves a quarter, down to a
+    /// single batch, so a backlog that voters cannot carry slows the chain and does not stop it.
+    pub(crate) fn budget(&self, tree: &Tree, capacity: Units, waiting: Units) -> Units {
+        match self.failures(tree).min(32) {
+            failures @ (0 | 1) => Units(capacity.0 >> failures),
+            failures => Units(capacity.min(waiting).0 >> (2 * (failures - 1))),
+        }
     }
 
     /// The batches that its unconfirmed ancestors hold.

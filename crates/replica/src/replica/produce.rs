@@ -86,7 +86,7 @@ impl Replica {
         self.review_capacity();
         let epoch = self.chain.tree.epoch_after(&turn.parent)?.clone();
         let capacity = self.batches.capacity().min(epoch.params.ordinary_units);
-        let budget = turn.budget(&self.chain.tree, capacity);
+        let budget = turn.budget(&self.chain.tree, capacity, self.batches.weight());
         let taken = turn.taken(&self.chain.tree);
         let batches = self.with_mempool(|mempool, around| {
             mempool.fill_block(around, budget, &taken, turn.parent.height, turn.time)

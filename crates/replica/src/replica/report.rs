@@ -80,6 +80,7 @@ impl Replica {
             peers: &self.peers,
             timekeeper: &self.timekeeper,
             consensus: self.role.producer().map(|producer| &producer.consensus),
+            holding_up: self.mempool.holding_up(&self.port.epoch.params, self.port.uptime_ms),
             activity: self.activity(),
             ready: self.readiness.is_ready(),
             is_rebuilding: self.archive.is_rebuilding(),

@@ -25,7 +25,7 @@ impl Replica {
             counters: &mut self.counters,
             peers: &mut self.peers,
             chain: &mut self.chain,
-            batches: &self.batches,
+            batches: &mut self.batches,
             archive: &mut self.archive,
             ready: self.readiness.is_ready(),
             halts: Vec::new(),

@@ -8,13 +8,13 @@ mod stripes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_types::{BlockHash, Height};
+use marrowgate_types::{BatchHash, Block, BlockHash, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use self::stripes::Striping;
+use self::stripes::{FEW_BYTES, Striping};
 use super::serve::BLOCKS_PER_REPLY;
 use super::{Around, Syncer};
-use crate::chain::tree::{Stage, Tree};
+use crate::chain::tree::{Candidate, Gathering, Stage, Tree};
 use crate::peers::Link;
 use crate::sync::Pipes;
 use crate::{Header, HeldBatch, Message, Peer, Place, Request, Response};
@@ -58,11 +58,33 @@ pub(super) struct Fetcher {
     last_id: u64,
     /// When a peer may next be asked for a state to sync to.
     pub(super) target_due_ms: u64,
-    /// The batches that are on their way, by block and position.
-    stripes: Pipes<(BlockHash, u16)>,
+    /// The batches that are on their way, each with the block that it was asked for.
+    batches: Pipes<(BlockHash, BatchHash)>,
 }
 
 impl Fetcher {
+    /// The missing batches that may be asked for beside the stripes. While little is on the way a repeat
+    /// costs little, and gets past a silent peer. On a full link it would only delay the first reply.
+    fn worth_asking(&self, block: &Block, gathering: &Gathering, now_ms: u64) -> Vec<u16> {
+        let (missing, on_the_way) = (gathering.missing_positions(), self.batches.bytes());
+        if on_the_way <= BYTES_BESIDE_STRIPES {
+            missing
+        } else if on_the_way <= FEW_BYTES + self.batches.window_bytes(now_ms) {
+            let patience_ms = self.batches.patience_ms(now_ms).max(TIMEOUT_MS);
+            self.unasked(block, missing, (now_ms + 1).saturating_sub(patience_ms))
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Those of the `positions` in `block` whose batches have not been asked for from `since_ms` on. A
+    /// request for a proposal that has failed serves the next one too.
+    fn unasked(&self, block: &Block, mut positions: Vec<u16>, since_ms: u64) -> Vec<u16> {
+        let asked: BTreeSet<_> = self.batches.items(since_ms).map(|&(_, batch)| batch).collect();
+        positions.retain(|&position| !asked.contains(&block.batches[usize::from(position)]));
+        positions
+    }
+
     /// Gives up on what was asked of a peer that is gone.
     pub(super) fn forget(&mut self, peer: Peer, uptime_ms: u64) {
         for attempts in self.attempts.values_mut() {
@@ -93,6 +115,13 @@ impl Syncer {
     /// Sends a request, and returns its id.
     pub(super) fn ask(&mut self, around: &mut Around<'_>, peer: Peer, request: Request) -> u64 {
         self.fetcher.last_id += 1;
+        if let Request::Batches { hash, positions, .. } = &request
+            && let Some(Candidate { block, .. }) = around.chain.tree.get(*hash)
+        {
+            let items =
+                positions.iter().map(|&at| (*hash, block.batches[usize::from(at)])).collect();
+            self.fetcher.batches.asked(peer, self.fetcher.last_id, items, around.io.uptime_ms);
+        }
         around.io.send(vec![peer], &Message::Ask { id: self.fetcher.last_id, request });
         self.fetcher.last_id
     }
@@ -102,7 +131,7 @@ impl Syncer {
         let mut known = std::mem::take(&mut self.fetcher.attempts);
         let links = &around.peers.links;
         for (hash, _) in
-            self.fetcher.stripes.overdue(around.io.uptime_ms, |it| links.contains_key(&it))
+            self.fetcher.batches.overdue(around.io.uptime_ms, |it| links.contains_key(&it))
         {
             known.entry(Want::Batches(hash)).or_default();
         }
@@ -148,6 +177,7 @@ impl Syncer {
         striping: Striping,
         attempts: &mut Attempts,
     ) {
+        let now_ms = around.io.uptime_ms;
         let (request, height, leader) = match want {
             Want::Confirmed(from) => (Request::Confirmed { from }, from, None),
             Want::Block(height, hash) => {
@@ -167,10 +197,14 @@ impl Syncer {
                     around.io.reached(due_ms);
                     return;
                 }
-                let mut positions = gathering.missing_positions();
+                let mut positions = self.fetcher.worth_asking(&candidate.block, gathering, now_ms);
+                if positions.is_empty() {
+                    around.io.reached(now_ms + TIMEOUT_MS / 4);
+                    return;
+                }
                 if striping != Striping::No {
                     positions.shuffle(around.random);
-                    positions.truncate(self.fetcher.stripes.items_in(BYTES_BESIDE_STRIPES));
+                    positions.truncate(self.fetcher.batches.items_in(BYTES_BESIDE_STRIPES));
                     positions.sort_unstable();
                 }
                 (Request::Batches { hash, height, positions, certified }, height, Some(leader))
@@ -237,7 +271,7 @@ impl Syncer {
         let batches =
             if let Response::Batches { batches, .. } = &response { &batches[..] } else { &[] };
         let sizes = batches.iter().map(HeldBatch::size_bytes);
-        let stripe = self.fetcher.stripes.answered(from, id, sizes, around.io.uptime_ms);
+        let stripe = self.fetcher.batches.answered(from, id, sizes, around.io.uptime_ms);
         // A reply that comes after its time-out is as good as any.
         let useful = match response {
             Response::Blocks(headers) => self.take_blocks(around, headers),
@@ -293,6 +327,9 @@ impl Syncer {
         unchecked: bool,
     ) -> bool {
         let before = around.counters.fetched_batches;
+        if !unchecked && around.io.is_producer() {
+            batches.iter().for_each(|batch| around.batches.keep_fetched(batch));
+        }
         // An author that was linked throughout the slot has no excuse for a missing batch.
         let linked_by_ms = around.io.uptime_ms.saturating_sub(2 * around.io.params.block_time_ms);
         for hash in around.chain.gathering().to_vec() {

@@ -61,7 +61,7 @@ pub(crate) struct Around<'a> {
     pub(crate) counters: &'a mut Counters,
     pub(crate) peers: &'a mut Peers,
     pub(crate) chain: &'a mut Chain,
-    pub(crate) batches: &'a Batches,
+    pub(crate) batches: &'a mut Batches,
     pub(crate) archive: &'a mut Archive,
     /// Whether the node has caught up.
     pub(crate) ready: bool,

@@ -4,8 +4,11 @@
 //! delivered within about the last [`HORIZON_MS`], and a few more. So it doubles with each round trip
 //! until something is the bottleneck, and then a reply takes about that long, on any line. The same
 //! rule holds for all pipes together, for when the bottleneck is this node's own link.
+//!
+//! There every request queues behind the others, and a repeat would only join that queue. So while any
+//! reply is slow, no peer is given up sooner, and a reply that comes after that still counts as a measure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::Peer;
 use crate::limits::FULL_MESSAGE_BYTES;
@@ -50,6 +53,8 @@ struct Asked<T> {
 #[derive(Debug)]
 struct Pipe<T> {
     asked: Vec<Asked<T>>,
+    /// The last requests that were given up, without their items.
+    given_up: VecDeque<Asked<T>>,
     recent: Recent,
     /// Since when a reply has been awaited and none has come.
     waiting_ms: u64,
@@ -61,6 +66,7 @@ impl<T> Default for Pipe<T> {
     fn default() -> Self {
         Self {
             asked: Vec::new(),
+            given_up: VecDeque::new(),
             recent: Recent::default(),
             waiting_ms: 0,
             patience_ms: *PATIENCE_MS.start(),
@@ -87,11 +93,19 @@ pub(crate) struct Pipes<T> {
     items: u64,
     /// The usual size of an item, as of the latest replies.
     item_bytes: u64,
+    /// When the last wait for a reply ended, with or without one, and how long it was.
+    last_wait: (u64, u64),
 }
 
 impl<T> Default for Pipes<T> {
     fn default() -> Self {
-        Self { pipes: BTreeMap::new(), recent: Recent::default(), items: 0, item_bytes: 4 << 10 }
+        Self {
+            pipes: BTreeMap::new(),
+            recent: Recent::default(),
+            items: 0,
+            item_bytes: 4 << 10,
+            last_wait: (0, 0),
+        }
     }
 }
 
@@ -102,13 +116,29 @@ impl<T> Pipes<T> {
         let pipe = self.pipes.get(&peer).unwrap_or(&idle);
         let window = LEAST_PIPE_BYTES + pipe.recent.at(now_ms);
         let free = window.saturating_sub(pipe.items() * self.item_bytes);
-        let total = LEAST_TOTAL_BYTES + self.recent.at(now_ms);
-        let free = free.min(total.saturating_sub(self.items * self.item_bytes));
+        let free = free.min(self.window_bytes(now_ms).saturating_sub(self.bytes()));
         if now_ms < pipe.resting_until_ms || pipe.asked.len() >= MAX_REQUESTS_PER_PIPE {
             return 0;
         }
         let bytes = free.min(window / REQUESTS_PER_WINDOW).min(FULL_MESSAGE_BYTES as u64);
         bytes.div_ceil(self.item_bytes) as usize
+    }
+
+    /// About how much is on the way.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.items * self.item_bytes
+    }
+
+    /// How much may be.
+    pub(crate) fn window_bytes(&self, now_ms: u64) -> u64 {
+        LEAST_TOTAL_BYTES + self.recent.at(now_ms)
+    }
+
+    /// How long any reply may take, going by the last one if that is recent.
+    pub(crate) fn patience_ms(&self, now_ms: u64) -> u64 {
+        let (ended_ms, took_ms) = self.last_wait;
+        let is_recent = now_ms <= ended_ms + 4 * took_ms;
+        if is_recent { (2 * took_ms).min(*PATIENCE_MS.end()) } else { 0 }
     }
 
     /// How many items of the usual size fit in `bytes`, or one.
@@ -140,28 +170,41 @@ impl<T> Pipes<T> {
         now_ms: u64,
     ) -> Option<Vec<T>> {
         let pipe = self.pipes.get_mut(&peer)?;
-        let asked = pipe.asked.remove(pipe.asked.iter().position(|asked| asked.id == id)?);
+        let is_it = |asked: &Asked<T>| asked.id == id;
+        let awaited = pipe.asked.iter().position(is_it);
+        let asked = match awaited {
+            Some(at) => pipe.asked.remove(at),
+            None => pipe.given_up.remove(pipe.given_up.iter().position(is_it)?)?,
+        };
         let (count, bytes) = sizes.fold((0, 0), |(count, sum), it| (count + 1, sum + it as u64));
         self.items -= asked.items.len() as u64;
         pipe.waiting_ms = now_ms;
         if let Some(mean) = bytes.checked_div(count) {
             pipe.set_patience(4 * (now_ms - asked.at_ms));
+            self.last_wait = (now_ms, now_ms - asked.at_ms);
             pipe.recent.add(bytes, now_ms);
             self.recent.add(bytes, now_ms);
             self.item_bytes = (3 * self.item_bytes + mean).div_ceil(4);
         } else {
             pipe.resting_until_ms = now_ms + REST_MS;
         }
-        Some(asked.items)
+        awaited.map(|_| asked.items)
     }
 
     /// Gives up on the peers that are gone or have been silent too long, and returns their items.
     pub(crate) fn overdue(&mut self, now_ms: u64, is_linked: impl Fn(Peer) -> bool) -> Vec<T> {
-        let mut items = Vec::new();
+        let (mut items, least_ms) = (Vec::new(), self.patience_ms(now_ms));
         self.pipes.retain(|&peer, pipe| {
-            let (linked, silent) = (is_linked(peer), now_ms >= pipe.waiting_ms + pipe.patience_ms);
-            if !pipe.asked.is_empty() && (silent || !linked) {
-                items.extend(pipe.asked.drain(..).flat_map(|asked| asked.items));
+            let (linked, waited_ms) = (is_linked(peer), now_ms - pipe.waiting_ms);
+            if !pipe.asked.is_empty() && (waited_ms >= pipe.patience_ms.max(least_ms) || !linked) {
+                for mut asked in pipe.asked.drain(..) {
+                    items.append(&mut asked.items);
+                    pipe.given_up.push_front(asked);
+                }
+                pipe.given_up.truncate(MAX_REQUESTS_PER_PIPE);
+                if linked && self.last_wait.0 <= pipe.waiting_ms {
+                    self.last_wait = (now_ms, waited_ms);
+                }
                 pipe.resting_until_ms = now_ms + pipe.patience_ms;
                 pipe.set_patience(2 * pipe.patience_ms);
             }
@@ -176,9 +219,10 @@ impl<T> Pipes<T> {
         self.pipes.values().flat_map(|pipe| &pipe.asked).any(|asked| asked.id == id)
     }
 
-    /// All that is on the way.
-    pub(crate) fn items(&self) -> impl Iterator<Item = &T> {
-        self.pipes.values().flat_map(|pipe| &pipe.asked).flat_map(|asked| &asked.items)
+    /// All that is on the way, and was asked for at `since_ms` or later.
+    pub(crate) fn items(&self, since_ms: u64) -> impl Iterator<Item = &T> {
+        let asked = self.pipes.values().flat_map(|pipe| &pipe.asked);
+        asked.filter(move |asked| asked.at_ms >= since_ms).flat_map(|asked| &asked.items)
     }
 }
 

@@ -307,11 +307,7 @@ impl Cluster {
         let _span = self.span(at);
         let event = match step {
             Step::Event(event) => Some(event),
-            Step::Run { job, done_ms } if done_ms > self.now_ms => {
-                self.schedule(at, done_ms, Step::Event(Event::Done(job.run())));
-                None
-            }
-            Step::Run { job, .. } => Some(Event::Done(job.run())),
+            Step::Run { job, done_ms } => self.run_job(at, job, done_ms),
             Step::CheckedVotes(count) => return self.end_votes(at, count),
             Step::Proven(message, claims) => {
                 self.replica(at).verifier().note_transactions(&message, &claims);
@@ -389,6 +385,24 @@ impl Cluster {
         let done_ms = run_ms + if held { self.random.random_range(1..=1 + node.job_ms) } else { 0 };
         *free_ms = done_ms + u64::from(held);
         self.schedule(at, run_ms, Step::Run { job, done_ms });
+    }
+
+    /// Runs a job, and gives its result unless that is held back until `done_ms` or by a slow disk.
+    fn run_job(&mut self, at: usize, job: Job, done_ms: u64) -> Option<Event> {
+        let node = &mut self.nodes[at];
+        let (synced_ms, syncs) =
+            (&mut node.queues_synced_ms[job.queue() as usize], node.disk.syncs());
+        let done = Event::Done(job.run());
+        let end_ms = done_ms.max(*synced_ms) + node.sync_ms * (node.disk.syncs() - syncs);
+        if end_ms > done_ms {
+            // The queue's next result must not overtake this one.
+            *synced_ms = end_ms + 1;
+        }
+        if end_ms <= self.now_ms {
+            return Some(done);
+        }
+        self.schedule(at, end_ms, Step::Event(done));
+        None
     }
 
     /// What a node's clocks show. The steady ones all count from the genesis.

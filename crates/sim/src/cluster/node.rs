@@ -50,6 +50,8 @@ pub struct Node {
     pub skew_ms: i64,
     /// The longest that a job takes.
     pub job_ms: u64,
+    /// What each sync of a file adds to its job.
+    pub sync_ms: u64,
     /// Its connection to the network.
     pub line: Line,
     /// Its cores.
@@ -89,6 +91,8 @@ pub struct Node {
     /// Whether it has been handed an event since it was last polled.
     pub(super) stirred: bool,
     pub(super) queues_free_ms: [u64; Queue::ALL.len()],
+    /// When each queue's last sync ends.
+    pub(super) queues_synced_ms: [u64; Queue::ALL.len()],
 }
 
 impl Node {
@@ -128,6 +132,7 @@ impl Node {
             peer,
             skew_ms: 0,
             job_ms: 1,
+            sync_ms: 0,
             line: Line::default(),
             processor: Processor::default(),
             lie: None,
@@ -151,6 +156,7 @@ impl Node {
             deadline_ms: 0,
             stirred: false,
             queues_free_ms: Default::default(),
+            queues_synced_ms: Default::default(),
         }
     }
 
@@ -186,7 +192,7 @@ impl Cluster {
         tracing::info!("starting");
         node.starts += 1;
         (node.halt, node.deadline_ms, node.stirred) = (None, self.now_ms, false);
-        node.queues_free_ms = Default::default();
+        (node.queues_free_ms, node.queues_synced_ms) = Default::default();
         node.updates.iter_mut().for_each(Vec::clear);
         let config = node.configured(self.random.random());
         node.timeline = config.lineage.timeline();

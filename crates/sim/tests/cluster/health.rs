@@ -1,7 +1,7 @@
 //! A producer with a wrong clock or a slow machine delays nobody, and is named by the others.
 
 use marrowgate_replica::{Condition, Event, Update, Vitals};
-use marrowgate_types::Body;
+use marrowgate_types::{Body, Change, Params};
 
 use crate::net::{Net, key};
 
@@ -213,4 +213,60 @@ fn a_follower_names_no_margin_while_hung_disks_have_stopped_the_chain() {
     net.run_slots(10);
     let seen = net.view(4).producers;
     assert!(seen.iter().all(|it| it.condition == Condition::Unknown), "{seen:?}");
+}
+
+fn unwell(net: &Net) -> Vec<(usize, usize, Condition)> {
+    let views = net.views().enumerate();
+    let seen = views.flat_map(|(seer, view)| {
+        view.producers.into_iter().enumerate().map(move |(at, it)| (seer, at, it.condition))
+    });
+    seen.filter(|it| it.2 != Condition::Healthy).collect()
+}
+
+#[test]
+fn nobody_is_called_slow_once_a_halt_has_ended() {
+    let mut wrong = Vec::new();
+    for (is_paused, offset_ms) in
+        [true, false].into_iter().flat_map(|it| [0, 3, 6, 900].map(|ms| (it, ms)))
+    {
+        let mut net = at_the_users_pace(4, 0);
+        net.run_slots(4);
+        net.run_ms(SLOT_MS - net.now().0 % SLOT_MS + offset_ms);
+        match is_paused {
+            true => (2..4).for_each(|at| net.pause(at)),
+            false => net.partition([2, 3]),
+        }
+        net.run_ms(30_000);
+        (2..4).for_each(|at| net.resume(at));
+        net.partition([]);
+        net.run_slots(3);
+        wrong.extend(
+            Some(unwell(&net)).filter(|it| !it.is_empty()).map(|it| (is_paused, offset_ms, it)),
+        );
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
+fn nor_when_the_slot_has_been_shortened() {
+    let mut wrong = Vec::new();
+    for (before_ms, block_time_ms) in [(2_000, 300), (10_000, 300), (10_000, 2_000), (2_000, 1_000)]
+    {
+        let mut net = Net::set_up(4, 0, |setup| {
+            (setup.seats_change, setup.params.block_time_ms) = (true, before_ms)
+        });
+        net.run_slots(4);
+        let params = Params { block_time_ms, ..net.final_state().epoch().params.clone() };
+        net.approve(&Change::Params(params.into()), 0);
+        net.until("the change", 200_000, |net| net.final_state().epoch().number == 1);
+        for _ in 0..20 {
+            net.run_ms(block_time_ms);
+            wrong.extend(
+                Some(unwell(&net))
+                    .filter(|it| !it.is_empty())
+                    .map(|it| (before_ms, block_time_ms, it)),
+            );
+        }
+    }
+    assert_eq!(wrong, []);
 }

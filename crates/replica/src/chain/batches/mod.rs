@@ -6,6 +6,7 @@
 
 mod cancels;
 mod checked;
+mod fetched;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
@@ -17,6 +18,7 @@ use marrowgate_types::{
 
 use self::cancels::{Cancels, named};
 pub(crate) use self::checked::Checked;
+use self::fetched::Fetched;
 use crate::HeldBatch;
 use crate::limits::{
     HOLD_BLOCKS, MAX_BLOCK_BATCHES, URGENT_SHARE, WAITING_SHARE, batch_weight, blocks_in,
@@ -94,6 +96,7 @@ pub(crate) struct Batches {
     /// Batches that may have yet to reach the others, and that the next block leaves out.
     held_back: BTreeSet<BatchHash>,
     checked: Checked,
+    fetched: Fetched,
 }
 
 impl Batches {
@@ -111,6 +114,7 @@ impl Batches {
             withholding: BTreeMap::new(),
             held_back: BTreeSet::new(),
             checked: Checked::default(),
+            fetched: Fetched::default(),
         }
     }
 
@@ -134,6 +138,16 @@ impl Batches {
 
     pub(crate) fn get(&self, hash: BatchHash) -> Option<HeldBatch> {
         self.entries.get(&hash).map(|entry| entry.batch.clone())
+    }
+
+    /// The same for a block that names the batch, which may also have been fetched.
+    pub(crate) fn get_named(&self, hash: BatchHash) -> Option<HeldBatch> {
+        self.get(hash).or_else(|| self.fetched.get(hash))
+    }
+
+    /// Keeps a batch that this node has asked for, and whose signatures it has checked.
+    pub(crate) fn keep_fetched(&mut self, batch: &HeldBatch) {
+        self.fetched.add(batch, self.height);
     }
 
     pub(crate) fn of_kind(&self, kind: BatchKind) -> impl Iterator<Item = &HeldBatch> {
@@ -195,6 +209,21 @@ impl Batches {
 
     fn total_fill(&self, kind: BatchKind) -> u64 {
         self.backlogs_of(kind).map(|(_, backlog)| self.fill(backlog)).sum()
+    }
+
+    /// The weight of all that it holds.
+    pub(crate) fn weight(&self) -> Units {
+        self.entries.values().map(|entry| entry.weight).sum()
+    }
+
+    /// The weight of the other authors' ordinary batches that came within the last so many `blocks`.
+    pub(crate) fn others_weight(&self, blocks: u64) -> Units {
+        let others = self.backlogs_of(BatchKind::Ordinary).filter(|&(it, _)| Some(it) != self.me);
+        let recent = others.flat_map(|(_, backlog)| {
+            let entries = backlog.hashes.values().rev().map(|hash| &self.entries[hash]);
+            entries.take_while(|it| self.height.0.saturating_sub(it.since.0) <= blocks)
+        });
+        recent.map(|entry| entry.weight).sum()
     }
 
     /// The weight of the cancels in this producer's batches, and in the other authors'.
@@ -316,7 +345,10 @@ impl Batches {
 
     /// Drops the batches of the block just confirmed at `height`, and other authors' stale ones.
     pub(crate) fn confirm(&mut self, height: Height, hashes: &[BatchHash]) {
-        hashes.iter().for_each(|&hash| self.remove(hash));
+        for &hash in hashes {
+            self.remove(hash);
+            self.fetched.remove(hash);
+        }
         self.checked.add(hashes);
         self.confirmed.push_back(hashes.iter().copied().collect());
         self.confirmed.drain(..self.confirmed.len().saturating_sub(REMEMBERED_BLOCKS));
@@ -330,6 +362,7 @@ impl Batches {
 
     fn advance(&mut self, height: Height, life: u64) {
         self.height = height;
+        self.fetched.trim(height);
         self.withholding.retain(|_, until| *until > height);
         let stale = |it: &Entry| Some(it.batch.author()) != self.me && it.since.0 + life < height.0;
         let stale = self.entries.iter().filter(|(_, entry)| stale(entry));

@@ -17,7 +17,7 @@ use marrowgate_types::{
     Block, BlockHash, BlockRef, Certificate, Epoch, Height, Phase, Round, Slots,
 };
 
-pub(crate) use self::candidate::{Candidate, Executed, Stage, Stored};
+pub(crate) use self::candidate::{Candidate, Executed, Gathering, Stage, Stored};
 pub(crate) use self::trunk::{Trunk, TrunkBlock};
 use crate::{Halt, Header};
 

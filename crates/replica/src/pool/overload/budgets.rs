@@ -7,9 +7,11 @@ use crate::pool::inbox::Class;
 
 /// The most that may await admission. What arrives beyond it is refused at once.
 pub(crate) const MAX_QUEUED_BYTES: usize = 16 << 20;
-/// The pool takes ordinary transactions up to two blocks' weight: the block that is being
+/// The pools between them take ordinary transactions up to two blocks' weight: the block that is being
 /// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
 const POOL_BLOCKS: u64 = 2;
+/// However full the blocks, a follower takes one part in this many of a block.
+const FOLLOWER_SHARE: u64 = 32;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
 const CONGESTED_SLOTS: u64 = 2;
 /// A queue that the window has held up for this long is no mere burst. The node then takes only as
@@ -17,8 +19,6 @@ const CONGESTED_SLOTS: u64 = 2;
 const BURST_MS: u64 = 150;
 const ORDINARY_QUEUE_MS: u64 = 400;
 const BULKY_QUEUE_MS: u64 = 2_000;
-/// It takes this much whatever the window, which is small until it has been used.
-const LEAST_QUEUE_BYTES: usize = 192 << 10;
 /// A node takes no call to a locked contract behind more than blocks will park in this time.
 const LINE_MS: u64 = 30_000;
 
@@ -31,6 +31,8 @@ pub(crate) struct Backlog {
     /// How many of its bytes the links drain in a second, if they have held it up for
     /// [long](Self::is_lasting).
     pub(crate) drained_per_s: Option<usize>,
+    /// What it may hold however little that is.
+    pub(crate) least_bytes: usize,
 }
 
 impl Backlog {
@@ -41,8 +43,25 @@ impl Backlog {
 
     fn room_bytes(self, queue_ms: u64) -> usize {
         self.drained_per_s.map_or(usize::MAX, |per_s| {
-            (per_s * queue_ms as usize / 1_000).max(LEAST_QUEUE_BYTES).saturating_sub(self.bytes)
+            (per_s * queue_ms as usize / 1_000).max(self.least_bytes).saturating_sub(self.bytes)
         })
+    }
+}
+
+/// What the last confirmed block has shown.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct LastBlock {
+    /// Whether it may have lacked room for a batch.
+    pub(crate) is_full: bool,
+    /// The weight of the ordinary transactions that it took from this pool, and that it left there.
+    taken: Units,
+    left: Units,
+}
+
+impl LastBlock {
+    /// A block of that `weight`, where producers have that `capacity`. Batches fill it only roughly.
+    pub(crate) fn new(weight: Units, capacity: Units, [before, left]: [Units; 2]) -> Self {
+        Self { is_full: 8 * weight.0 >= 7 * capacity.0, taken: before.saturating_sub(left), left }
     }
 }
 
@@ -50,8 +69,12 @@ impl Backlog {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Measures {
     pub(crate) is_producer: bool,
+    pub(crate) producers: u64,
     /// The heaviest block that the producers can run in time.
     pub(crate) capacity: Units,
+    /// The weight of the other authors' ordinary batches that await a block.
+    pub(crate) others: Units,
+    pub(crate) last_block: LastBlock,
     /// The memory that the operator allows the pool.
     pub(crate) pool_bytes: u64,
     pub(crate) ordinary: Backlog,
@@ -66,6 +89,23 @@ pub(crate) struct Measures {
     pub(crate) other_cancels: Units,
     /// Whether a node between this follower and the producers may soon have to drop a forwarded cancel.
     pub(crate) upstream_refuses_cancels: bool,
+}
+
+impl Measures {
+    /// This node's part of what the next blocks hold. While they are short of room, it counts on getting
+    /// as much of each as it got of the last. A producer also leaves room for the others' batches, but
+    /// is sure of an equal share.
+    fn share_of_blocks(&self) -> u64 {
+        let (block, LastBlock { is_full, taken, left }) = (self.capacity.0, self.last_block);
+        let all = POOL_BLOCKS * block;
+        let paced = |is_short| if is_short { all.min(POOL_BLOCKS * taken.0) } else { all };
+        if self.is_producer {
+            paced(is_full).min(all.saturating_sub(self.others.0)).max(all / self.producers)
+        } else {
+            let is_short = is_full && left > Units::ZERO || self.others.0 >= block + block / 4;
+            paced(is_short).max(block / FOLLOWER_SHARE)
+        }
+    }
 }
 
 /// How much the inbox may take of each class. It spends them as it admits.
@@ -92,8 +132,7 @@ impl Budgets {
             measures;
         let patience_ms = CONGESTED_SLOTS * params.block_time_ms.max(500);
         let is_congested = measures.is_producer && ordinary.waited_ms > patience_ms;
-        let most =
-            (POOL_BLOCKS * measures.capacity.0).min(measures.pool_bytes / BYTES_PER_UNIT as u64);
+        let most = measures.share_of_blocks().min(measures.pool_bytes / BYTES_PER_UNIT as u64);
         Self {
             ordinary_weight: Units(if is_congested { 0 } else { most }),
             ordinary_bytes: ordinary.room_bytes(ORDINARY_QUEUE_MS),

@@ -12,5 +12,5 @@
 mod budgets;
 mod door;
 
-pub(crate) use self::budgets::{Backlog, Budgets, MAX_QUEUED_BYTES, Measures};
+pub(crate) use self::budgets::{Backlog, Budgets, LastBlock, MAX_QUEUED_BYTES, Measures};
 pub use self::door::{Door, Passage, Shortage};

@@ -3,8 +3,6 @@
 //! Stripes go only to peers whose status suggests that they have the block. Where that is a guess, or a
 //! stripe has failed, the fetcher also tries one peer after another for a few batches, and counts the failures.
 
-use std::collections::BTreeSet;
-
 use marrowgate_types::{BlockHash, Height};
 use rand::seq::SliceRandom;
 
@@ -18,7 +16,7 @@ use crate::{Peer, Request};
 /// say who has them.
 const LEAST_DEPTH: u64 = 2;
 /// A producer that lacks more of such a block than this has probably been away while they were spread.
-const FEW_BYTES: u64 = 128 << 10;
+pub(super) const FEW_BYTES: u64 = 128 << 10;
 
 /// Whether a block's batches are being fetched in stripes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,30 +51,24 @@ impl Syncer {
         let certified = candidate.certified;
         let is_deep = certified && height.0 + LEAST_DEPTH <= tip;
         let lacks_many = around.io.is_producer()
-            && gathering.missing_count() > self.fetcher.stripes.items_in(FEW_BYTES)
+            && gathering.missing_count() > self.fetcher.batches.items_in(FEW_BYTES)
             && (certified || gathering.progress_ms + grace_ms(around) <= around.io.uptime_ms);
         let (striping, slack) = match (is_deep, lacks_many) {
             (true, _) => (Striping::FromHolders, 0),
             (false, true) => (Striping::FromNeighbours, LEAST_DEPTH),
             (false, false) => return Striping::No,
         };
-        let asked = self.fetcher.stripes.items().filter(|(block, _)| *block == hash);
-        let asked: BTreeSet<u16> = asked.map(|&(_, position)| position).collect();
-        let mut wanted = gathering.missing_positions();
-        wanted.retain(|position| !asked.contains(position));
+        let mut wanted = self.fetcher.unasked(&candidate.block, gathering.missing_positions(), 0);
         // A block lists its large batches together, and a pipe counts on the usual size.
         wanted.shuffle(around.random);
         let mut holders = self.holders(around, height, slack);
         holders.shuffle(around.random);
         for &peer in &holders {
-            let count = self.fetcher.stripes.room(peer, around.io.uptime_ms).min(wanted.len());
+            let count = self.fetcher.batches.room(peer, around.io.uptime_ms).min(wanted.len());
             if count > 0 {
                 let mut positions: Vec<_> = wanted.drain(..count).collect();
                 positions.sort_unstable();
-                let items = positions.iter().map(|&position| (hash, position)).collect();
-                let id =
-                    self.ask(around, peer, Request::Batches { hash, height, positions, certified });
-                self.fetcher.stripes.asked(peer, id, items, around.io.uptime_ms);
+                self.ask(around, peer, Request::Batches { hash, height, positions, certified });
             }
         }
         if holders.is_empty() { Striping::No } else { striping }

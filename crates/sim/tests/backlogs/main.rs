@@ -1,0 +1,6 @@
+//! A connected majority goes on at the pace that it can carry, and nodes admit no more than that.
+
+mod crowd;
+mod full_blocks;
+mod slow_disks;
+mod thin_links;
