@@ -24,6 +24,7 @@ The recorder takes 0.007 cores. The node's thread for monitoring, which answers 
 ## Dividend day
 
 `dividend-day.toml` ran whole, through all 60 producers, from one load machine at each site. Each of the three parts has 400,000 accounts and 20,000 senders of its own, and the first part's are the members.
+Each load machine was 18% busy, but the third also had 44% withheld, which is in the waits of its site.
 The leader was killed just before its slot, 4 s after the landing. **All 3.45 million transactions became final, and no check failed.**
 
 ### The time, and its limit
@@ -191,3 +192,133 @@ Execution got 0.12 cores, and was queued for over three times as long as it ran.
 Most of that cost is probably these machines' tunnels (R), so the figure says little about real network cards.
 
 It gave way gently. Every slot had a block, at most 3.0 s apart, and the rate held while twice as much was offered. The load machines were up to 68% busy or withheld by then, from 66 million refusals.
+
+## The large day
+
+**It missed by far, twice.** In both runs the load machine was one of the limits, so the senders' waits are no clean measure of the chain. What the producers recorded does not depend on it, except that their load came unevenly.
+
+The members were loaded before the links and disks were slowed, in 953 and 981 s. Nodes kept a window of 1 GiB of blocks. The bench made only its usual 200 checked reads a second.
+Three more machines made the surge's other 19,800 with `readers.py`, which checks no balance. The kill, the partition and the newcomer came at the scenario's times.
+
+### The first run measured its load machine
+
+The bench sent each transaction by itself, from one machine of 8 cores. Its host withheld up to half of those, it came to hold 19,000 connections, and at times it delivered so little that the median producer was two thirds idle.
+It was stopped after 502 s, with 662,000 transactions unfinished and no balance checked. Its p99 was 240 s. The dividend had landed in 160 s.
+
+**A wrong guess** was that taking the reads off that machine would be enough. Another was that 20 transactions to a request would be, which is the second run's only change.
+That machine then had only 10 to 20% to do before the surge. But once nodes refused, it met 88 million refusals, had 14,000 connections open, and was 53 to 71% busy or withheld. It fell 286 s behind.
+The bench cannot spread one population over several machines, and that must change before another trial.
+
+### The second run
+
+It ran on a new chain, with `--duration 20m`. **No answer was wrong:** all 25 million balances, the tokens, the tally and 205,000 reads matched the book, and no node announced another root.
+The bench counted 51 violations. 38 ordinary calls were parked before they ran, and 13 nodes did not reach its last block in time.
+
+| | Took | The third trial | Target | Limit (R) |
+| --- | --- | --- | --- | --- |
+| the p99; the worst 10 s | **510 s; 655 s** | 329; 437 | 2.5; 3.5 | 2.13; 2.38 |
+| the p99 of each 10 s before the surge | **2.5 to 4.8 s** | 2.6 to 4.4 | 2.5 | 2.13 |
+| final a second while senders had a backlog | **about 7,000** | 6,700 | 10,000 | |
+| the dividend lands; it is folded | **145 s; 91 more** | 148 | 90; 60 | 13; 11 |
+| the list | **unfinished.** Its lookups were 39% done after 1,000 s | failed | 300 s | |
+| the new producer votes | **751 s** | 1,211 | 600 | 450 |
+| the surge's reads that were answered | **91%**, with a usual p99 of 70 to 103 ms | 14% | all | |
+| the longest time without a final block | **79 s** | 80 | | |
+| a producer's most memory; the least free disk | 4.7 to 5.7 GB; 1.6 GB | 4.4 to 5.6; 0.7 | 5 | |
+
+The stages of senders' waits, in ms: the mean; the mean of the slowest 1%.
+
+| Site | admission | slot | spreading | consensus | announcement | status | outcomes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| x | 117,685; 441,221 | 195; 616 | 26,002; 12,839 | 3,970; 1,967 | 2,125; 7,288 | 736; 1,356 | 39,201; 103,697 |
+
+When half; 90%; all of the producers had a block final, in ms from the slot's start:
+
+| Phase | Seconds | Blocks | The median block | The worst |
+| --- | --- | --- | --- | --- |
+| before the payout | 47 | 24 | 311; 360; 637 | 529; 645; 1,643 |
+| the dividend | 144 | 72 | 410; 2,295; 27,360 | 2,115; 4,234; 82,118 |
+| the surge, with folding | 119 | 50 | 2,135; 30,087; 119,850 | 5,953; 39,940; 124,613 |
+| 19 cut off | 60 | 24 | 52,715; 64,384; 128,486 | 76,274; 87,943; 152,045 |
+| the rest of the surge | 421 | 199 | 1,668; 15,998; 67,874 | 14,743; 96,448; 210,038 |
+| the backlog | 415 | 207 | 1,538; 204,475; 375,651 | 5,601; never; never |
+| the whole load | 1,206 | 576 | 1,544; 42,723; 122,718 | 76,274; never; never |
+
+What a block was doing at the producers that timed it, until 90% of them had it, in %:
+
+| Phase | waiting for the leader | waiting for batches | executing | on disk | waiting for votes | done |
+| --- | --- | --- | --- | --- | --- | --- |
+| before the payout | 18 | 3 | 33 | 1 | 33 | 12 |
+| the dividend | 6 | 3 | 20 | 1 | 10 | 60 |
+| the surge, with folding | 8 | 1 | 21 | 1 | 9 | 61 |
+| 19 cut off |  |  |  |  |  |  |
+| the rest of the surge | 4 | 1 | 22 | 0 | 9 | 63 |
+| the backlog | 8 | 2 | 33 | 1 | 52 | 4 |
+| the whole load | 5 | 2 | 23 | 1 | 14 | 55 |
+
+The producers' machines, in % of their cores: the mean; the most.
+
+| Phase | computing | sending: the node | the kernel and other programs | withheld by the host | idle for the disk | idle | Mbit/s in | Mbit/s out | disk operations/s | disk MiB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the payout | 14; 20 | 3; 4 | 12; 16 | 15; 50 | 3; 5 | 54; 73 | 4; 4 | 5; 11 | 162; 202 | 27; 31 |
+| the dividend | 35; 43 | 5; 8 | 15; 21 | 12; 49 | 2; 4 | 30; 49 | 9; 9 | 10; 26 | 408; 661 | 31; 34 |
+| the surge, with folding | 37; 44 | 7; 11 | 23; 30 | 14; 50 | 2; 18 | 17; 32 | 20; 25 | 22; 53 | 393; 1,744 | 38; 79 |
+| 19 cut off | 17; 46 | 4; 8 | 14; 25 | 13; 43 | 1; 5 | 50; 95 | 11; 24 | 11; 33 | 275; 1,466 | 21; 90 |
+| the rest of the surge | 32; 43 | 7; 10 | 27; 33 | 15; 35 | 2; 6 | 17; 33 | 26; 30 | 29; 49 | 594; 1,843 | 43; 94 |
+| the backlog | 28; 36 | 7; 10 | 23; 30 | 15; 46 | 3; 17 | 23; 42 | 18; 23 | 20; 44 | 731; 1,980 | 57; 125 |
+| the whole load | 30; 37 | 7; 8 | 22; 27 | 14; 36 | 3; 7 | 24; 39 | 19; 23 | 21; 38 | 567; 1,421 | 44; 80 |
+
+Running blocks, in ms of every 2 s: the mean; the most.
+
+| Phase | ahead of the slot | after the proposal | its two threads on a core | queued for one |
+| --- | --- | --- | --- | --- |
+| before the payout | 186; 366 | 130; 405 | 221; 347 | 85; 376 |
+| the dividend | 1,188; 1,511 | 271; 630 | 967; 1,161 | 814; 1,638 |
+| the surge, with folding | 613; 1,205 | 903; 1,941 | 854; 1,216 | 1,107; 1,694 |
+| 19 cut off | 48; 232 | 496; 2,101 | 330; 1,213 | 267; 1,313 |
+| the rest of the surge | 101; 201 | 1,100; 1,998 | 612; 1,023 | 873; 1,559 |
+| the backlog | 94; 264 | 898; 2,026 | 520; 903 | 609; 1,353 |
+| the whole load | 280; 375 | 845; 1,627 | 618; 947 | 738; 1,342 |
+
+Nobody timed a block during the partition, since none was final by itself. "Never" means not before the machines were given back.
+
+### Where its time goes
+
+**The machines were busy, and the tail never caught up.** In the surge only 17% of the cores were idle. A producer's own computing had a third of them, and moving packets another third.
+Over the whole load, half of the producers had the median block 1.5 s after its slot, but 90% only after 43 s. The links were a quarter full.
+
+For six minutes of the backlog, one more sampler looked ten times a second at what the threads that run blocks were doing. The laggards are the 14 producers that had block 950 over 20 s late.
+
+| | The 14 laggards | The other 46 |
+| --- | --- | --- |
+| a block is on a core or queued for one | 85% | 48% |
+| it waits for a read from the disk | 14% | 1% |
+| it waits for anything else, such as room for unsaved state | 0.1% | 0.1% |
+| there is no block to run | 1% | 51% |
+| on a core; queued for one, in ms of every 2 s | 872; 1,372 | 533; 697 |
+| withheld by the host | 21% | 13% |
+| the disk's operations; MiB a second | 1,624; 91 | 417; 39 |
+
+1. **Execution gets under half a core, even when it is all that matters.** A laggard's blocks are queued for longer than they run, probably behind the tunnel, signatures and checkpoints (R).
+2. **Falling behind makes a producer slower.** A laggard moves over twice the bytes on its disk, and some reached its limit of 125 MiB a second. Its file cache has probably turned over (R).
+3. **The partition makes the slowest needed.** When 19 were cut off, 9 of the other 41 were already 4 to 42 blocks behind, and nothing was final for 79 s. The killed leader was among the 19 this time. In the first run it was one of the 41.
+4. **Nothing lets them catch up.** Capacity follows the 41 fastest, so up to 19 may fall behind without limit. They did from the dividend on, at only 2,000 transactions a second, when the last producer had the median block 27 s late.
+
+### Why a producer stood still
+
+The suspects had been cold reads, and execution waiting for checkpoints. **Both guesses were wrong.** Cold reads slow a laggard, and it hardly ever waited for a checkpoint.
+
+Twelve laggards stopped at block 974, for 25 to 138 s. Later eight stopped at block 1,100, and seven were still there up to 8 minutes later, on an idle chain. They were idle, and had all 59 links.
+They were asking for a block that had lost its round, and that starved their requests for the one that had won. That is [F2690](bugs/laggard-fetches-a-lost-block.md).
+The third trial's producer probably met the same bug (R), but its logs are gone.
+
+## What stands in the way
+
+| Run | It is | What to change | The measurement |
+| --- | --- | --- | --- |
+| dividend day | waiting | It is within twice its limit. Get the proposal out ahead of the last batches, and make it one packet | 127 ms for a proposal, against 20 to 30 |
+| the fast profile | the tail | Let senders leave a producer that is behind sooner | the last has a block 3.4 s after its slot, and 90% have it after 0.33 |
+| a rising rate | busy | Send fewer and larger packets. First measure on machines without tunnels | 45% of the cores move packets at 32,000 a second |
+| the large day | busy, and then the tail | Fix F2690. Let a final quorum not depend on the slowest executor, pace long work by the slower producers, and give a laggard's execution its cores | 14 laggards, whose blocks are queued for 1.6 times as long as they run |
+
+These remedies are reasoned, and none was tried. No product code was changed for these runs.

@@ -130,7 +130,8 @@ def until_most_have_it(run: Run, phases: list[Phase]) -> None:
                         spent[use] += min(ms, left_ms)
                         left_ms -= min(ms, left_ms)
                     spent["done"] += left_ms
-        return [phase.name, *(100 * it / max(1, sum(spent.values())) for it in spent.values())]
+        total_ms = sum(spent.values())
+        return [phase.name, *(100 * it / total_ms if total_ms else "" for it in spent.values())]
 
     show(
         "What a block was doing at the producers that timed it, until 90% of them had it, in %:",
