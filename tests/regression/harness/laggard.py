@@ -1,11 +1,13 @@
 """Links that a case can slow or cut without root."""
 
 import queue
+import re
 import socket
 import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from itertools import takewhile
 from typing import Any
 
 from harness.loopback import serve
@@ -66,3 +68,37 @@ class Laggard(Relay):
         front = Relay(lambda: self.net.port + 2)
         front.watch = watch
         return f"http://127.0.0.1:{front.port}"
+
+
+class Holder:
+    """A node's API that lets `passes` sendings through, and then keeps one, as a cut-off node does."""
+
+    def __init__(self, port: int) -> None:
+        self.port, self.passes, self.kept = port, 0, b""
+        self.api = f"http://127.0.0.1:{serve(self.relay)}"
+
+    def relay(self, client: socket.socket) -> None:
+        def reply(server: socket.socket) -> None:
+            with suppress(OSError):
+                while data := server.recv(1 << 16):
+                    client.sendall(data)
+
+        with suppress(OSError), client, socket.create_connection(("127.0.0.1", self.port)) as server:
+            threading.Thread(target=reply, args=(server,), daemon=True).start()
+            source = client.makefile("rb")
+            while head := b"".join(takewhile(lambda line: line != b"\r\n", source)):
+                length = re.search(rb"(?i)content-length: (\d+)", head)
+                request = head + b"\r\n" + source.read(int(length[1]) if length else 0)
+                is_sending = bool(re.match(rb"POST /v1/transactions[ ?]", head))
+                self.passes -= is_sending
+                if is_sending and self.passes < 0:
+                    self.kept = self.kept or request
+                else:
+                    server.sendall(request)
+            server.shutdown(socket.SHUT_RDWR)
+
+    def release(self, request: bytes) -> None:
+        """Passes a request on, and waits until the node begins to answer."""
+        with socket.create_connection(("127.0.0.1", self.port)) as server:
+            server.sendall(request)
+            server.recv(1)
