@@ -386,6 +386,11 @@ pub struct Simulation {
     #[serde(with = "marrowgate_types::json_number")]
     #[schema(value_type = schema::Number)]
     pub blocks_now: u64,
+    /// The same if no leader has spare time for it. It is more only for a call that tips or is reserved, on a
+    /// chain with many `block_units`. A node of 0.5.0 gives none.
+    #[serde(default, with = "marrowgate_types::json_number")]
+    #[schema(value_type = schema::Number)]
+    pub blocks_unextended: u64,
     /// How many accounts it would credit.
     pub credits: u64,
     /// The sum of those credits.

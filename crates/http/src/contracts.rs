@@ -6,7 +6,7 @@ use marrowgate_api::{
     ReplacedCode, StoragePage, schema,
 };
 use marrowgate_ledger::{Contract, State};
-use marrowgate_types::{Address, Units};
+use marrowgate_types::Address;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -22,13 +22,12 @@ pub(super) async fn computations(api: App, Query(At { at }): Query<At>) -> Reply
         let state = &snapshot.tip(at).state;
         let params = state.params();
         let live = state.computations()?;
-        let guaranteed = live.len() as u64 * params.step_units.0 / params.step_gap_blocks;
         let describe = |live| describe::computation(live, params.block_time_ms);
         Ok(json(&Computations {
             height: state.height(),
             computations: live.into_iter().map(describe).collect(),
             leading_tip: state.leading_tip()?,
-            lead_units: params.block_units.saturating_sub(Units(guaranteed)),
+            lead_units: state.lead_units(),
         }))
     })
     .await

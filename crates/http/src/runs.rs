@@ -150,6 +150,7 @@ pub(super) async fn simulate(
             fee: simulated.fee,
             blocks: simulated.blocks,
             blocks_now: simulated.blocks_now,
+            blocks_unextended: simulated.blocks_unextended,
             credits: simulated.credits,
             paid: simulated.paid,
         }))

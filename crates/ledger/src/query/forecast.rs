@@ -7,28 +7,31 @@ use marrowgate_types::{Address, Amount, Params, Units};
 use crate::engine::scheduler::estimates;
 use crate::engine::scheduler::places::{Priority, has_open_place, has_own_place, ranked};
 use crate::engine::scheduler::shares::Shares;
+use crate::query::pace::{USUAL_EXTENSIONS, Work};
 use crate::world::World;
 use crate::world::lines::order::Sleep;
 use crate::world::lines::{Lane, Turn};
-use crate::world::prepaid::Prepaid;
+use crate::world::prepaid::{Prepaid, Progress};
 use crate::world::schedule::Live;
 use crate::{Result, State};
 
 /// An estimate reads this many calls of a lane, and takes the rest to be like them.
 const SAMPLE: usize = 512;
+/// After so many steps, a computation's own pace counts.
+const OBSERVED_STEPS: u64 = 2;
 /// What a waiting call is taken to count as, for each fuel that it has prepaid.
 const USUAL_EFFORT_PER_FUEL: u64 = 3;
 
-/// The blocks that each of these computations, given in order, needs to use up its units.
+/// The blocks that each of these computations, given in order, needs to use up its units at its pace.
 ///
 /// One that is not first gets its guaranteed steps until those before it have ended.
-fn blocks_left(params: &Params, queue: &[Units]) -> Vec<u64> {
+fn blocks_left(params: &Params, queue: &[(Units, Units)]) -> Vec<u64> {
     let gap = u128::from(params.step_gap_blocks);
     let step = u128::from(params.step_units.0);
     let mut up_to_here = 0;
-    let estimates = (0..queue.len() as u128).rev().zip(queue).map(|(behind, left)| {
+    let estimates = (0..queue.len() as u128).rev().zip(queue).map(|(behind, (left, pace))| {
         let left = u128::from(left.0);
-        up_to_here += left;
+        up_to_here += (left * u128::from(params.block_units.0)).div_ceil(pace.0.max(1).into());
         let per_round = (u128::from(params.block_units.0) * gap).saturating_sub(behind * step);
         let in_turn = (up_to_here * gap).div_ceil(per_round.max(step));
         u64::try_from(in_turn.min(left.div_ceil(step) * gap).max(1)).unwrap_or(u64::MAX)
@@ -40,15 +43,32 @@ fn blocks_left(params: &Params, queue: &[Units]) -> Vec<u64> {
 pub(crate) struct Forecast {
     world: World,
     queue: Vec<(Priority, Live)>,
+    /// The units that each has left, and its pace.
+    work_left: Vec<(Units, Units)>,
     blocks_left: Vec<u64>,
+    /// That of a new call.
+    pub(crate) work: Work,
+    /// How many each block is taken to have.
+    pub(crate) extensions: u64,
 }
 
 impl Forecast {
     pub(crate) fn of(state: &State) -> Result<Self> {
         let mut world = state.world();
         let queue = ranked(&mut world)?;
-        let units: Vec<_> = queue.iter().map(|(_, live)| live.units_left()).collect();
-        Ok(Self { world, queue, blocks_left: blocks_left(state.params(), &units) })
+        let (work, extensions) = (Work::assumed(&world), USUAL_EXTENSIONS);
+        let work_left = Vec::from_iter(queue.iter().map(|(priority, live)| {
+            let is_favoured = priority.is_reserved() || live.call.tip > Amount::ZERO;
+            // Once it has taken some steps, they show what its code and the leaders achieve.
+            let Progress { steps, fuel, .. } = live.progress;
+            let pace = match steps {
+                0..OBSERVED_STEPS => work.pace(&world, is_favoured, extensions),
+                _ => work.pace(&world, is_favoured, 0).max(Units(fuel.to_units().0 / steps)),
+            };
+            (live.units_left(), pace.min(state.params().block_units))
+        }));
+        let blocks_left = blocks_left(state.params(), &work_left);
+        Ok(Self { world, queue, work_left, blocks_left, work, extensions })
     }
 
     /// Each computation with the blocks until it ends.
@@ -82,10 +102,12 @@ impl Forecast {
         tip: Amount,
     ) -> Result<u64> {
         let own = Priority::new(self.world.reservation(contract, sender)?.is_some(), tip, units);
-        let others = self.queue.iter().filter(|(_, live)| live.call.contract != contract);
-        let position = others.clone().filter(|(priority, _)| *priority <= own).count();
-        let mut queue: Vec<_> = others.map(|(_, live)| live.units_left()).collect();
-        queue.insert(position, units);
+        let others = self.queue.iter().zip(&self.work_left);
+        let others = others.filter(|((_, live), _)| live.call.contract != contract);
+        let position = others.clone().filter(|((priority, _), _)| *priority <= own).count();
+        let mut queue = Vec::from_iter(others.map(|(_, &left)| left));
+        let is_favoured = own.is_reserved() || tip > Amount::ZERO;
+        queue.insert(position, (units, self.work.pace(&self.world, is_favoured, self.extensions)));
         Ok(blocks_left(&self.world.charter.params, &queue)[position])
     }
 
@@ -152,6 +174,19 @@ impl Forecast {
             whole(long.clone().map(|call| u128::from((call.max_units - first_run).0)).sum());
         let running = self.running(contract, slowest.sender, Units(units), slowest.tip)?;
         Ok(releasing.saturating_add(running.max(whole(long.count() as u128))))
+    }
+
+    /// The blocks that a new call of this cost spans with no other computation live, its first included.
+    pub(crate) fn alone(
+        &mut self,
+        contract: Address,
+        sender: Address,
+        units: Units,
+        tip: Amount,
+    ) -> Result<u64> {
+        let is_favoured = tip > Amount::ZERO || self.world.reservation(contract, sender)?.is_some();
+        let rest = units.saturating_sub(self.world.charter.params.first_run_units());
+        Ok(1 + rest.0.div_ceil(self.work.pace_alone(&self.world, is_favoured, self.extensions).0))
     }
 
     /// The blocks from now until a new call of this cost ends, its first included.

@@ -6,6 +6,7 @@ mod forecast;
 mod hindsight;
 pub(crate) mod members;
 pub(crate) mod motions;
+mod pace;
 pub(crate) mod progress;
 pub(crate) mod proof;
 pub(crate) mod simulation;

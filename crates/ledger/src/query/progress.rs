@@ -3,6 +3,7 @@
 use marrowgate_types::{Address, Amount, Hash, Height, Nonce, TxId, Units};
 
 use crate::query::forecast::Forecast;
+use crate::query::pace::{USUAL_EXTENSIONS, Work};
 use crate::runtime::execution::frozen_memory_bytes;
 use crate::world::Location;
 use crate::world::lines::Turn;
@@ -225,6 +226,14 @@ impl State {
     pub fn estimate_blocks(&self, units: Units, tip: Amount) -> Result<u64> {
         let nobody = Address([0; 32]);
         Forecast::of(self)?.new_call(nobody, nobody, units, tip)
+    }
+
+    /// About how many units a block gives a computation that tips enough to go first.
+    pub fn lead_units(&self) -> Units {
+        let (world, params) = (self.world(), self.params());
+        let guaranteed = world.schedule.count() * params.step_units.0 / params.step_gap_blocks;
+        let pace = Work::assumed(&world).pace(&world, true, USUAL_EXTENSIONS);
+        params.block_units.saturating_sub(Units(guaranteed)).min(pace)
     }
 
     fn running_receipt(&self, live: &Live) -> Receipt {

@@ -10,6 +10,7 @@ use marrowgate_types::{
 };
 
 use crate::query::forecast::Forecast;
+use crate::query::pace::Work;
 use crate::rules::memory::MIB;
 use crate::runtime::effort::{Effort, FUEL_PER_FAR_LOAD};
 use crate::runtime::execution::{Ending, Execution};
@@ -21,6 +22,9 @@ use crate::world::contracts::Code;
 use crate::world::prepaid::{least_fuel, plain_fee};
 use crate::world::request::Request;
 use crate::{Cause, Event, Failure, Fault, Result, State};
+
+/// A block counts a key once, and reaches about so many.
+const MOST_COUNTED_KEYS: usize = 1 << 15;
 
 /// What a call would do if it began in this state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -45,11 +49,14 @@ pub struct Simulation {
     pub max_memory_mib: Option<u16>,
     /// The fee for its size and execution.
     pub fee: Amount,
-    /// The blocks that it spans when it is alone. It ends in step `blocks - 1`.
+    /// The blocks that it spans when it is alone. It ends in step `blocks - 1`, unless leaders run other
+    /// extensions than are usual.
     pub blocks: u64,
     /// An estimate of the blocks until it would end, with its tip, at the present load and behind
     /// its contract's lock and line.
     pub blocks_now: u64,
+    /// The same if no leader has time for an extension.
+    pub blocks_unextended: u64,
     /// The payments that it makes, or had staged when it failed.
     pub credits: u64,
     /// Their sum.
@@ -71,6 +78,8 @@ struct DryRun {
     effects: Effects,
     units: Units,
     blocks: u64,
+    /// What its run counts as, unless it has ended within a call of other contracts.
+    work: Option<Work>,
     memory_bytes: u64,
     more_events: u64,
     prints: Vec<String>,
@@ -80,7 +89,17 @@ struct DryRun {
 impl DryRun {
     fn unrun(ending: Ending, units: Units) -> Self {
         let (effects, memory_bytes, more_events, prints, profile) = Default::default();
-        Self { ending, effects, units, blocks: 1, memory_bytes, more_events, prints, profile }
+        Self {
+            ending,
+            effects,
+            units,
+            blocks: 1,
+            work: None,
+            memory_bytes,
+            more_events,
+            prints,
+            profile,
+        }
     }
 }
 
@@ -251,6 +270,7 @@ impl State {
             effects,
             units,
             blocks,
+            work,
             memory_bytes,
             more_events,
             prints,
@@ -273,6 +293,12 @@ impl State {
             params.unit_price,
             self.size_units(sender, action.clone().with_memory(max_memory_mib)),
         );
+        let mut forecast = Forecast::of(self)?;
+        forecast.work = work.unwrap_or(forecast.work);
+        let blocks = blocks.max(forecast.alone(contract, sender, units, tip)?);
+        let blocks_now = forecast.new_call(contract, sender, units, tip)?.max(blocks);
+        forecast.extensions = 0;
+        let blocks_unextended = forecast.new_call(contract, sender, units, tip)?.max(blocks_now);
         Ok(Simulation {
             events: if ending.is_ok() { effects.events } else { Vec::new() },
             more_events: if ending.is_ok() { more_events } else { 0 },
@@ -284,7 +310,8 @@ impl State {
             max_memory_mib,
             fee: Amount(price.saturating_mul(units.0.into()).saturating_add(size_fee.0)),
             blocks,
-            blocks_now: Forecast::of(self)?.new_call(contract, sender, units, tip)?.max(blocks),
+            blocks_now,
+            blocks_unextended,
             credits: effects.transfers,
             paid: effects.paid,
         })
@@ -339,11 +366,11 @@ impl State {
             let mut nest = Nest::new((&mut world, modules), (code, effort), request, max_units);
             nest.is_tried = true;
             if let Nested::Ended(ending, fuel) = nest.first_run(&mut execution, Fuel::ZERO)? {
-                ended = Some((ending, fuel, 1));
+                ended = Some((ending, fuel, 1, None));
             }
             left = Fuel::ZERO;
         }
-        let (ending, fuel, blocks) = match ended {
+        let (ending, fuel, blocks, work) = match ended {
             Some(ended) => ended,
             None => run_alone(&world, &mut execution, left, max_units, hold)?,
         };
@@ -354,28 +381,44 @@ impl State {
         }
         let (units, prints, more_events) =
             (fuel.to_units().max(least_units), prints.unwrap_or_default(), more_events.count);
-        Ok(DryRun { ending, effects, units, blocks, memory_bytes, more_events, prints, profile })
+        Ok(DryRun {
+            ending,
+            effects,
+            units,
+            blocks,
+            work,
+            memory_bytes,
+            more_events,
+            prints,
+            profile,
+        })
     }
 }
 
-/// Runs a call to its end, with `left` of its first run. Gives its fuel, and the blocks that it spans.
+/// Runs a call to its end, with `left` of its first run. Gives its fuel, the blocks that its units and pages
+/// span, and what the run counts as.
 fn run_alone<E: From<Fault>>(
     world: &World,
     execution: &mut Execution,
     mut left: Fuel,
     max_units: Units,
     mut hold: impl FnMut(Burden) -> Outer<(), E>,
-) -> Outer<(Ending, Fuel, u64), E> {
+) -> Outer<(Ending, Fuel, u64, Option<Work>), E> {
     let (params, least) = (&world.charter.params, Params::default().step_units.to_fuel());
     let (mut slice, mut blocks) = (least, 1);
+    let (start, mut effort) = (execution.fuel_used(), Effort::new(world, 0));
     loop {
-        let before = execution.fuel_used();
+        let (before, paid) = (execution.fuel_used(), execution.host.effects.transfers);
         if let Some(ending) = execution.run(left.min(slice), max_units)? {
-            return Ok((ending, execution.fuel_used(), blocks));
+            let work =
+                (before > start).then(|| Work { fuel: before - start, effort: effort.spent() });
+            return Ok((ending, execution.fuel_used(), blocks, work));
         }
+        let payments = execution.host.effects.transfers - paid;
+        execution.spend_on_slice(&mut effort, payments);
+        effort.forget_keys_beyond(MOST_COUNTED_KEYS);
         // Nothing needs these, and millions of them would fill the memory.
         execution.host.effects.credits = Default::default();
-        execution.host.lookups.marks.clear();
         execution.host.more_events.forget();
         let large = execution.memory_bytes().saturating_sub(params.max_memory_bytes);
         let stores = &mut execution.host.stores;

@@ -180,6 +180,13 @@ impl Effort {
         )
     }
 
+    /// Bounds the memory of a count that no block's effort ends.
+    pub(crate) fn forget_keys_beyond(&mut self, most: usize) {
+        if self.seen.len() > most {
+            self.seen.clear();
+        }
+    }
+
     /// Counts the handling of a block's transactions, and gives its units.
     pub(crate) fn spend_on_handling(&mut self, transactions: &[&Transaction]) -> Units {
         let units: Units = transactions.iter().map(|it| it.handling()).sum();

@@ -1,6 +1,7 @@
 //! Estimates count the lock, and what is in the line.
 
 use marrowgate_ledger::sandbox::Sandbox;
+use marrowgate_types::{MAX_EXTENSIONS, Params, Units};
 
 use crate::puppet::*;
 
@@ -11,6 +12,35 @@ fn a_calls_span_in_a_free_contract_is_estimated_from_its_units() {
     let estimate = state.estimate_blocks(call.max_units, call.tip).unwrap();
     chain.call(alice(), call);
     assert_eq!(estimate, chain.state().height().0 - state.height().0);
+}
+
+#[test]
+fn an_estimate_counts_the_effort_that_ends_a_step_before_its_units_do() {
+    let fast = Params { block_time_ms: 200, block_units: Units(1_000_000), ..Params::default() };
+    let mut start = Sandbox::with_params(fast);
+    let contract = puppets(&mut start, 1, 1 << 40)[0];
+    for work in [script().idle(600_000), script().pay_many(80_000, 1)] {
+        for (tip, extensions) in [(0, MAX_EXTENSIONS), (1, 0), (1, MAX_EXTENSIONS / 2)] {
+            let (mut chain, call) = (start.clone(), tipped(work.clone().on(contract), tip));
+            chain.extensions = extensions;
+            let simulated = chain.state().simulate(alice(), &call).unwrap();
+            let promised =
+                if extensions == 0 { simulated.blocks_unextended } else { simulated.blocks_now };
+            let id = send(&mut chain, alice(), capped(call, simulated.units.0));
+            let mut left = Vec::new();
+            while !chain.block().receipts.iter().any(|it| it.id == id && it.ended()) {
+                left.push(chain.state().computations().unwrap()[0].blocks_left);
+            }
+            let taken = 1 + left.len() as u64;
+            let is_near =
+                |estimate: u64, taken: u64| estimate <= 2 * taken && taken <= estimate * 3 / 2 + 1;
+            assert!(is_near(promised, taken), "{promised} for {taken}, with a tip of {tip}");
+            assert!(
+                left.iter().zip((1..taken).rev()).skip(2).all(|(&it, left)| is_near(it, left)),
+                "{left:?}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 """An order counts although its signer has cancelled it, because a block already holds an earlier copy.
 
 An officer signs one approval twice. The first copy lands, and the second fails as overtaken. She cancels the
-second, and is told that it cannot take effect. Her approval must not stand then. Next, an owner sends a mistaken
-upgrade that waits, and corrects it by asking for the code that the contract has. With --control she does neither.
+second, and is told that it cannot take effect. Her approval must not stand then. Next, she sends a mistaken
+upgrade that waits, and corrects it by asking for the present code. With --control she does neither.
 """
 
 from harness.addresses import decode

@@ -261,6 +261,10 @@ async fn simulate(args: Simulate, global: &Global) -> anyhow::Result<()> {
         .add("fee", run.fee.to_coins(params.decimals))
         .add("alone", span(run.blocks))
         .add("at this load", span(run.blocks_now))
+        .add_each(
+            "on busy nodes",
+            (run.blocks_unextended > run.blocks_now).then(|| span(run.blocks_unextended)),
+        )
         .add_each("pays", (run.credits > 0).then_some(paid))
         .add_effects(
             show::value(run.result.as_ref(), &run.output),

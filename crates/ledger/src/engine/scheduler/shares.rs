@@ -40,11 +40,11 @@ pub(crate) struct Shares {
     folding: u64,
     /// The steps: four tenths, and down to two at scale, where extensions give them more. Half of that
     /// if calls are ready.
-    steps: u64,
+    pub(crate) steps: u64,
     /// The steps and the lines together: six tenths, so that a line moves faster than calls run without one.
     pub(crate) helping: u64,
     /// Each further helping: two tenths, since a node cannot leave one half done.
-    extension: u64,
+    pub(crate) extension: u64,
     /// The most for new transactions: five tenths, and more at scale.
     new: u64,
     /// The least for their calls: an eighth of the slot.
