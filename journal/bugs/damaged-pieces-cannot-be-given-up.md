@@ -6,6 +6,8 @@
 
 **Cause.** archive/src/segments.rs `checked` marks a piece as damaged, but its segment still counts as shared. archive/src/backup/parcel.rs `given_up` leaves shared segments out, so `history forget` has no effect on the backup.
 
-**Fix.** None yet. Delete the damaged pieces by hand.
+**Fix.** A producer no longer claims a damaged piece once its operator has given the segment up. Until then it does, since pieces that are damaged in different places can still give the blocks.
 
-**Test.** [`backup/damaged_pieces_cannot_be_given_up`](../../tests/regression/cases/backup/damaged_pieces_cannot_be_given_up.py), which is expected to fail.
+**Left.** A node forgets the damage when it restarts, until it reads that piece again.
+
+**Test.** [`backup/damaged_pieces_cannot_be_given_up`](../../tests/regression/cases/backup/damaged_pieces_cannot_be_given_up.py).

@@ -120,7 +120,9 @@ impl Archive {
     /// What to tell the peers. That includes the wholes that it can get from the followers `below` it.
     pub fn holdings(&self, below: &[Peer]) -> Holdings {
         let store = &self.store.segment_store;
-        let (mut sealed, shared) = (store.sealed(), store.shared());
+        // A damaged piece may still help, so it is claimed until the operator gives its segment up.
+        let useless = store.with_damaged_pieces().within(&self.forgotten);
+        let (mut sealed, shared) = (store.sealed().without(&useless), store.shared());
         let below = below.iter().filter_map(|peer| self.holders.0.get(peer));
         let mut relayed = below.fold(Ranges::default(), |all, it| all.with(&it.wholes(store)));
         if store.is_producer() {

@@ -270,7 +270,13 @@ impl SegmentStore {
         self.catalog.lock().sealed.clone()
     }
 
-    /// Whether those have changed since the last call.
+    /// The segments with a piece that is known to be damaged.
+    pub(crate) fn with_damaged_pieces(&self) -> Ranges {
+        let catalog = self.catalog.lock();
+        catalog.damaged.iter().filter(|it| it.1.piece().is_some()).map(|it| it.0..=it.0).collect()
+    }
+
+    /// Whether the sealed segments have changed since the last call.
     pub(crate) fn take_resealed(&self) -> bool {
         std::mem::take(&mut self.catalog.lock().is_resealed)
     }
