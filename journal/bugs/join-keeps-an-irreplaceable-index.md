@@ -6,6 +6,6 @@
 
 **What failed.** We had the index keep the first state that the node fetches, and wait for its block. That works only if the archive joins before the producers save their next state, so we took it out again.
 
-**Fix.** None for an archive that just starts: its index is moved to `data/accounts/aside`, and nothing is deleted. `join` and the runbook say to restore the restart's backups first, which brings such a state.
+**Fix.** Such an archive refuses to start until a restore has brought it a state. A node that has a state from before the base needs none.
 
 **Test.** [`backup/join_keeps_an_irreplaceable_index`](../../tests/regression/cases/backup/join_keeps_an_irreplaceable_index.py).

@@ -6,6 +6,8 @@
 
 **Cause.** `restore` opens the home's disk, which writes the new format, before it has checked the backups.
 
-**Fix.** Opening the disk only after the checks was tried, and was not enough: `Home::is_upgraded`, on which the node's configuration depends, writes the format too.
+**Fix.** A restore that refuses before it has written puts the earlier number back.
 
-**Test.** [`backup/refused_restore_upgrades_a_home`](../../tests/regression/cases/backup/refused_restore_upgrades_a_home.py), which is expected to fail.
+**Tried.** Opening the disk only after the checks was tried, and was not enough: `Home::is_upgraded`, on which the node's configuration depends, writes the format too.
+
+**Test.** [`backup/refused_restore_upgrades_a_home`](../../tests/regression/cases/backup/refused_restore_upgrades_a_home.py).

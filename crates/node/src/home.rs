@@ -67,6 +67,12 @@ pub enum HomeError {
     )]
     UnfinishedRestore(PathBuf),
     #[error(
+        "this archive's index by account cannot be made again, and has no state to go back to now that a \
+         restart has discarded its last blocks. First `marrowgate restore` the backups that the producers \
+         went on from. To give its old histories up instead, delete {0}"
+    )]
+    IndexAwaitsRestore(PathBuf),
+    #[error(
         "the folder of marks, {folder}, {reason}, so a rollback of this home could go unnoticed: give \
          --marks a folder on a volume that lasts, other than the home's. Without one, give --marks none"
     )]
@@ -281,6 +287,11 @@ impl Home {
             settings.chain.checkpoint_bytes.min(most_checkpoint_bytes());
         config.file_cache_bytes = file_cache_bytes(config.settings.cache_bytes);
         Ok(config)
+    }
+
+    /// Whether a restore may have begun to write.
+    pub(crate) fn has_unfinished_restore(&self) -> bool {
+        exists(&self.data().join(RESTORE_MARK)).unwrap_or(true)
     }
 
     /// Refuses data that a restore has only begun to write. A backup that was copied into the place of

@@ -11,7 +11,7 @@ pub use marrowgate_replica::restart::{Assembled, Card, Choices, SealedFile, asse
 use marrowgate_replica::{Config, LAST_RESORT};
 use marrowgate_types::{Height, Lineage, Timeline};
 
-use crate::backup::{check_user, continuous, restore_locked};
+use crate::backup::{check_user, continuous, guard_index, restore_locked};
 use crate::home::at;
 use crate::{BackupError, Home, HomeError, Marks, now, raise_open_file_limit};
 
@@ -108,7 +108,12 @@ impl<'a> Stopped<'a> {
             let kept = backup.insert(set_data_aside(home, &name[..8])?);
             let choices = crate::Choices { is_partial: true, replays_all: false };
             if join.shares_base() {
-                restore_locked(home, join.config(), std::slice::from_ref(kept), choices)?;
+                let restored =
+                    restore_locked(home, join.config(), std::slice::from_ref(kept), choices)?;
+                let restart = join.config().lineage.restart();
+                if restart.is_some_and(|it| restored.final_height < it.base.height) {
+                    guard_index(home, kept)?;
+                }
             }
             disk = home.open_disk()?;
         }

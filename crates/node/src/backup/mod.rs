@@ -27,7 +27,7 @@ pub use self::bucket::trust_for_buckets;
 pub(crate) use self::place::GENESIS as SAVED_GENESIS;
 use self::place::Place;
 pub use self::restore::restore;
-pub(crate) use self::restore::{RESTORE_MARK, restore_locked};
+pub(crate) use self::restore::{RESTORE_MARK, check_index, guard_index, restore_locked};
 use crate::{Home, HomeError, raise_open_file_limit};
 
 /// Exists in a copy until it is complete.

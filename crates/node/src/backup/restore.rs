@@ -6,8 +6,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
-use marrowgate_disk::{Disk, Overlay, if_found, replace_file, sync_name};
+use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source, has_given_up};
+use marrowgate_disk::{Disk, FsDisk, Overlay, if_found, replace_file, sync_name};
 use marrowgate_index::{AccountIndex, Inspection};
 use marrowgate_replica::Config;
 use marrowgate_state::Store;
@@ -18,10 +18,13 @@ use super::continuous::catalog::{heights, number};
 use super::place::Place;
 use super::{BackupError, Result, check_user, snapshot};
 use crate::home::at;
-use crate::{Home, raise_open_file_limit};
+use crate::{Home, HomeError, raise_open_file_limit};
 
 /// Lies in `data` while a restore writes there. No node starts on it until then.
 pub(crate) const RESTORE_MARK: &str = "RESTORE-UNFINISHED";
+
+/// Lies in `data` while the index by account would be lost by a start, until a restore brings a state.
+const INDEX_MARK: &str = "INDEX-AWAITS-RESTORE";
 
 const ADD_A_BACKUP: &str = "Name a further backup that has what is lacking. To go on without that, add \
     --partial: the node then gets it from its peers, if they have it";
@@ -36,7 +39,13 @@ pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Resto
     raise_open_file_limit();
     check_user(home)?;
     let _lock = home.lock()?;
-    restore_locked(home, &home.replica_config(&home.settings()?)?, paths, choices)
+    let format = home.earlier_format();
+    let restored = restore_locked(home, &home.replica_config(&home.settings()?)?, paths, choices);
+    // Opening a home closes it to the release that wrote it, though a refusal has converted nothing.
+    if let Some(format) = format.filter(|_| restored.is_err() && !home.has_unfinished_restore()) {
+        home.save_format(format)?;
+    }
+    restored
 }
 
 /// The same for the node of `config`, whose home the caller has locked.
@@ -99,8 +108,32 @@ pub(crate) fn restore_locked(
             "the restored chain has had the emergency restart {hash}, which this home now accepts"
         );
     }
+    if restored.has_advanced {
+        let awaited = home.data().join(INDEX_MARK);
+        if_found(fs::remove_file(&awaited)).map_err(at(&awaited))?;
+    }
     fs::remove_file(&mark).and_then(|()| sync_name(&mark)).map_err(at(&mark))?;
     Ok(restored)
+}
+
+/// Keeps the node from starting until a further restore, if the data that a join has `kept` had given
+/// up blocks, and its index by account is in the home.
+pub(crate) fn guard_index(home: &Home, kept: &Path) -> Result<()> {
+    let had_gap = has_given_up(&FsDisk::read_only(kept.join("chain")));
+    if had_gap.map_err(BackupError::Interrupted)? && snapshot::has_index(&home.data())? {
+        let mark = home.data().join(INDEX_MARK);
+        replace_file(&mark, &[]).map_err(at(&mark))?;
+    }
+    Ok(())
+}
+
+/// Refuses the start that [`guard_index`] forbids.
+pub(crate) fn check_index(home: &Home) -> std::result::Result<(), HomeError> {
+    let mark = home.data().join(INDEX_MARK);
+    match mark.try_exists().map_err(at(&mark))? {
+        true => Err(HomeError::IndexAwaitsRestore(mark)),
+        false => Ok(()),
+    }
 }
 
 /// Opens a backup, and says whether it has a manifest.

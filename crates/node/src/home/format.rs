@@ -72,9 +72,19 @@ impl Home {
         }
         if found != Some(DISK_FORMAT) {
             create_folder(&self.chain_data()).map_err(at(&data))?;
-            save(&path, &format!("{DISK_FORMAT}\n"))?;
+            self.save_format(DISK_FORMAT)?;
         }
         Ok(())
+    }
+
+    /// The format that the data names, if that is one of an earlier release.
+    pub(crate) fn earlier_format(&self) -> Option<u32> {
+        let text = fs::read_to_string(self.data().join("FORMAT")).ok()?;
+        text.trim().parse().ok().filter(|&found| found < DISK_FORMAT)
+    }
+
+    pub(crate) fn save_format(&self, format: u32) -> Result<(), HomeError> {
+        save(&self.data().join("FORMAT"), &format!("{format}\n"))
     }
 
     fn has_log_of_format_1(&self) -> Result<bool, HomeError> {

@@ -52,6 +52,7 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
         tracing::error!("change `peers.advertise` in the settings: {error}");
     }
     home.prepare_start()?;
+    crate::backup::check_index(home)?;
     let place = settings.backup.to.as_ref().map(|to| continuous::destination(home, to));
     settings.backup.to = place.transpose().map_err(NodeError::Backup)?;
     let mut config = home.replica_config(&settings)?;

@@ -1,12 +1,10 @@
-"""An archive that joins a restart which discards its last blocks must keep its index by account.
+"""An archive that joins a restart which discards its last blocks loses its index by account.
 
 The chain has given up a segment, so that index is all that is left of it. The producer goes back to a backup.
-The archive has later blocks, joins, and restores that backup too, as it is told to. It must list the old
-payment and the new one, and not the one that was discarded. With --unrestored it leaves that step out, so the
-index has no state to go back to, and is set aside. With --control no segment is lost.
+The archive has later blocks, and joins. Its index then has no state to go back to, so it must not start until
+it has restored that backup too. It must then list the old payment and the new one, and not the one that was
+discarded. With --control no segment is lost.
 """
-
-import sys
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
@@ -43,7 +41,10 @@ assert net.reach(net.json("transfer", someone("ann"), 7)["height"] + 200)
 hash = net.get("/v1/status")["timeline"]
 said = net.run("chain", "restart", "join", *net.stopped(1), "--hash", hash, net.home(0) / "timeline").stdout
 assert "`marrowgate restore`" in said
-if "--unrestored" not in sys.argv:
+if not CONTROL:
+    net.start(1)
+    if net.ready(1) != "exit 78" or "`marrowgate restore`" not in net.whole_log(1):
+        verdict(True, "the archive has started, and has lost its histories")
     net.restore(1, WORK / "backup")
 net.start(1)
 is_whole = until(lambda: amounts() == [5, 7], 40)
