@@ -1,8 +1,9 @@
 """A loss by a restart is reversible, as docs/tasks/recovery.md says, even if its steps are interrupted.
 
 Four producers go on from an old backup. A follower with later blocks joins them, and that command is killed
-again and again. Its blocks must stay readable in the backup that it leaves. The operators then decide to go
-back to those blocks, and the payment in them must be final again. With --control no command is killed.
+again and again. It does what a refusal says. Its blocks must stay readable in the backup that it leaves. The
+operators then decide to go back to those blocks, and the payment in them must be final again. With --control
+no command is killed.
 """
 
 import random
@@ -35,6 +36,8 @@ for step in range(0 if CONTROL else 40):
     time.sleep(random.uniform(0.002, 0.004) * step)
     command.kill()
     command.wait()
+if "did not finish: run `marrowgate restore`" in net.run(*words).stderr:
+    net.restore(follower, "--partial", *net.home(follower).glob("before-*"))
 join(net, follower, mistake)
 net.start(follower)
 assert net.reach(net.height() + 5, follower, 30), net.log(follower, 3)

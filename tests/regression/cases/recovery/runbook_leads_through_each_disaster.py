@@ -134,8 +134,14 @@ if not CONTROL:
     discarded = range(lossy["height"] + 1, net.height(STRAY) + 1)
     strays = {it: net.block(it, STRAY)[1]["hash"] for it in discarded}
     kept = join(net, STRAY, lossless["hash"])["backup"]
-    saved = net.json("backup", "verify", "--partial", "--genesis", net.genesis, kept)["final_height"]
-    assert saved >= discarded[-1] >= paid.pop("the backup's end") > lossy["height"]
+    assert discarded[-1] >= paid.pop("the backup's end") > lossy["height"]
+    lose_machines(0)
+    net.restore(0, "--partial", kept)
+    net.options = ["--serve-stale"]
+    net.start(0)
+    net.options = []
+    if not until(lambda: {it: net.block(it, 0)[1].get("hash") for it in discarded} == strays, 30):
+        verdict(True, "the discarded blocks are in no backup")
     for height, hash in strays.items():
         called_final[height].discard(hash)
     follow(net, STRAY, 3)
