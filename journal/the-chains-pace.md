@@ -38,7 +38,35 @@ The outbox stays empty, so flow control never acted. The simulator then showed t
 
 ## What each change gained
 
-The measurements of each change by itself follow.
+The final 24 stories, each run once in virtual time with one change left out. A story fails if blocks stop for 12 s or fill under a third of the slots, or if on 2.5 Mbit/s or more the chain has not recovered 80 s after the cause.
+
+| Left out | Stories that fail |
+| --- | ---: |
+| nothing | 0 |
+| the window waits for a final quorum, and a needed producer stays a recipient | 12 |
+| a producer's window shrinks below 256 KiB when flights crawl | 3 |
+| authors stop sealing when blocks do not take their batches | 2 |
+| requests are not repeated on a full link, and late replies count as measures | 1 |
+| fetched batches are kept | 0 |
+| failed proposals shrink to one batch | 0 |
+| those last two | 0 |
+| those two, and the stop to sealing | 4 |
+
+So the last two gain nothing while the rest hold. They stay for a backlog that flow control did not prevent, such as one from an author of 0.5.0. They were not tried against one.
+
+The other two changes are independent of these. Real nodes ran on a machine with a load of 40 to 70 on 32 cores.
+
+| | Before | After |
+| --- | --- | --- |
+| The thin link, real: slots with a block after the surge | 3 of 30 | 30 of 30, with about 2,300 transfers a second final |
+| Syncs of 1 s, simulated: the longest wait; slots with a block | 19.6 s; 30 of 30 | 7.6 s; 21 of 30 |
+| Syncs of 2 s | 40.6 s; 24 of 30 | 14.1 s; 11 of 30 |
+| Syncs of 1 s in slots of 300 ms | nothing final; 79 of 200 | 7.6 s; 22 of 200 |
+| Syncs of 2.5 s in such slots, real before and simulated after: slots with a block | 38% | all |
+| Three times what blocks hold, simulated: the longest wait through 4 producers; 16 | 8 slots; 15 | 3; 4 |
+| The same through 12 followers | 37 slots | 4 |
+
+So waiting for a slow disk buys finality with slots. Senders wait for finality, but a long computation steps less often meanwhile.
 
 ## Wrong guesses
 
@@ -49,6 +77,8 @@ The measurements of each change by itself follow.
 - **That two blocks between the pools is enough.** Three of seven real runs still had a window of 8.6 to 9.3 s. A refusal shuts a node for a slot, and the node that opened first took all the room. Twice what the last block took bounds that.
 - **That a follower can judge by full blocks alone.** It refused a sender just after a backlog had ended, which a seed's demand for throughput caught. It now also needs a sign that its own transactions wait.
   Halving its limit with each full block was tried too, and let waits reach 7 slots.
+- **That a pipe should learn a larger size of item faster than a smaller.** With that, one of five simulated runs at the limit of signature checks had a gap of 1,010 ms, where a test allows under 1,000. It was taken out, and the
+  longest became 880. Other small changes moved that gap between 950 and 1,260, so its margin is thin.
 
 ## Healthy producers that were called slow
 
