@@ -29,3 +29,5 @@ and transactions were sent twice. A node that had just been cut off also answere
 **Since then** the acknowledgement gives its `holders`, both clients resend in `wait` too, and the loss is part of the fault model. See [What an acknowledgement promises](../what-an-acknowledgement-promises.md).
 
 **Still open.** In 0.4.0 a case passed only because it accepted the loss if `holders` was 1. Its strict check is back, and is expected to fail.
+
+[An unfinished fix](../../experiments/cut-off-acknowledgements/README.md) has a cut-off node store a transaction without acknowledging it.
