@@ -103,6 +103,7 @@ test("a dividend shows its title", async (t) => {
 });
 
 test("a statement by an earlier id says whose it is", async (t) => {
+  await coop.run("rename", "1002", "ben-2002");
   await load([`1001,${voter.address},60`, `ben-2002,${renamed},39`, `1003,${leaver},1`]);
   const tab = await opened(t, "treasury", fund);
   await lookUp(tab, "1002");

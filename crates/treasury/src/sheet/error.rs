@@ -177,8 +177,8 @@ pub enum Mistake {
     )]
     SharedId(String, Address),
     #[error(
-        "the member with the id {} has left, and a pending proposal gives it to someone at another \
-         address. To pay them, wait for its approval. To pay the leaver, write {} in place of the id",
+        "a pending proposal gives the id {} to someone else. To pay them, wait for its approval. To pay \
+         the member or leaver whom it means now, write {} in place of the id",
         quoted(.0), .1
     )]
     PassingId(String, Address),

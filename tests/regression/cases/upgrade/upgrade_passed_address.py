@@ -19,9 +19,9 @@ net.json(*ballot(treasury, "open", "agm", "Agreed?"))
 if CONTROL:
     net.upgrade()
 anns_key, anns_address = net.user()
-dan = ("dan", address, 1)
+dan = ("dan", someone("dan") if CONTROL else address, 1)
 if CONTROL:
-    net.json("treasury", "correct", treasury, "ann", anns_address)
+    net.json("treasury", "move", treasury, "ann", anns_address)
 net.json(
     "treasury",
     "import",
