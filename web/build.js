@@ -3,6 +3,7 @@
 import { createHash } from "node:crypto";
 import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { basename, join } from "node:path";
+import { brotliCompressSync, brotliDecompressSync } from "node:zlib";
 import { build } from "esbuild";
 
 const root = import.meta.dirname;
@@ -48,12 +49,18 @@ files.set(
 );
 files.set("styles.sha256", createHash("sha256").update(styles).digest("base64"));
 
+files.set("console.js.br", files.get("console.js"));
+
 for (const [name, text] of files) {
   const path = join(outdir, name);
+  // Versions of the compressor differ, so a check compares what the file holds.
+  const [pack, unpack] = name.endsWith(".br")
+    ? [brotliCompressSync, brotliDecompressSync]
+    : [String, String];
   if (!process.argv.includes("--check")) {
     await mkdir(outdir, { recursive: true });
-    await writeFile(path, text);
-  } else if (text !== (await readFile(path, "utf8"))) {
+    await writeFile(path, pack(text));
+  } else if (text !== `${unpack(await readFile(path))}`) {
     console.error(`${name} does not match its source: run \`npm run build\` in web/`);
     process.exitCode = 1;
   }

@@ -31,6 +31,9 @@ const FILES: [(&str, &str, &str); 4] = [
     ("/icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
 ];
 
+/// The script that a first view waits for. Brotli is too slow to run here, and saves a sixth more than gzip.
+const SCRIPT_IN_BROTLI: &[u8] = include_bytes!("../console/console.js.br");
+
 /// The name of the chain's money: up to 12 letters or currency signs. So it is safe in markup.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -58,6 +61,7 @@ struct File {
     content: Bytes,
     /// A third of the size, which a phone on a slow link notices.
     compressed: OnceLock<Bytes>,
+    brotli: Option<&'static [u8]>,
 }
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>(currency: &Currency) -> Router<S> {
@@ -66,9 +70,10 @@ pub(super) fn routes<S: Clone + Send + Sync + 'static>(currency: &Currency) -> R
             "/" => content.replace("\"coins\"", &format!("\"{}\"", currency.0)).into(),
             _ => Bytes::from(content),
         };
-        // It is weak, because it stands for both encodings.
+        // It is weak, because it stands for every encoding.
         let tag = format!("W/\"{:.32}\"", Hash::of(&content));
-        let file = Arc::new(File { media_type, tag, content, compressed: OnceLock::new() });
+        let brotli = (path == "/console.js").then_some(SCRIPT_IN_BROTLI);
+        let file = Arc::new(File { media_type, tag, content, compressed: OnceLock::new(), brotli });
         router.route(path, get(async move |request: HeaderMap| file.serve(&request)))
     })
 }
@@ -84,9 +89,12 @@ impl File {
             (header::ETAG, &self.tag),
         ];
         let accepted = request.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
+        let accepts = |name| accepted.is_some_and(|all| all.split(',').any(|it| it.trim() == name));
         if request.get(header::IF_NONE_MATCH).is_some_and(|held| *held == self.tag) {
             (StatusCode::NOT_MODIFIED, headers).into_response()
-        } else if accepted.is_some_and(|all| all.split(',').any(|it| it.trim() == "gzip")) {
+        } else if let Some(compressed) = self.brotli.filter(|_| accepts("br")) {
+            (headers, [(header::CONTENT_ENCODING, "br")], compressed).into_response()
+        } else if accepts("gzip") {
             let compressed = self.compressed.get_or_init(|| gzip(&self.content)).clone();
             (headers, [(header::CONTENT_ENCODING, "gzip")], compressed).into_response()
         } else {
