@@ -81,10 +81,11 @@ class Terminal:
             until(lambda: self.net.status(copy.id) not in ("pending", "waiting", "running"), 60)
             assert self.net.reach(self.net.height() + 2)
 
-    def stumble(self, key: Path, *words: object) -> None:
-        """A first try of a command, whose outcome nobody learns. Its transaction may arrive now, or late."""
+    def stumble(self, key: Path, *words: object) -> bool:
+        """A first try of a command, whose outcome nobody learns. Says if its transaction is arriving now."""
         passes, arrives, waits, moves = (self.rng.random() < it for it in (0.2, 0.5, 0.5, 0.5))
         if (copy := self.hold(key, *words, passes=passes)) and arrives:
             self.release(copy, waits=waits)
         if moves:
             self.change_machine()
+        return bool(copy) and arrives and not waits
