@@ -40,6 +40,7 @@ Going back is one ceremony, which gives the new history a random id. [The manual
 
 - **"The highest round is the base."** A second model, with Byzantine producers and half-done handovers, found that one liar can confirm a block of the new epoch that conflicts with a final block
   of the old. So the base is chosen as a leader chooses a parent: it must descend from the highest block that any card has voted to finalize.
+- **"A majority of the base's committee is enough."** While five producers become four, it can meet a final quorum of the other committee in one liar. So a lossless restart then counts both committees.
 - **"Starting the node is enough to void a card."** A snapshot from between `card` and `join` is a second live card. So a card also remembers the marks, and a blank disk writes one when it draws its card.
 - **"Any blank disk has a record that says so."** One that has only lost its mark does not, so its card remembered no mark, and came back to life when the next mark was lost too. One of 900 simulated stories
   replaced final blocks that way. Now every card has a mark.

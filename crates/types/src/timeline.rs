@@ -88,6 +88,9 @@ pub struct Restart {
     /// If it is lossless, those whose sound disks show that. It makes no block until a majority of the
     /// base's committee, all among these, has joined it.
     pub sound: Vec<ProducerId>,
+    /// In the middle of a change it needs the same of the other committee. This has those of the sound ones
+    /// who sit in that, and how many of them it takes.
+    pub neighbours: Vec<(Vec<ProducerId>, u16)>,
 }
 
 impl Restart {

@@ -83,8 +83,8 @@ fn across_timelines(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<Hash
     let added = &make(id, &mut chain, add, &[0, 1, 2]);
     let chosen = &make(id, &mut chain, choose, &[0, 1, 2, 3]);
     let (base, parent) = (certify(id, &chain, &[]).block, before.latest().hash());
-    let (time, leavers, cards, sound) = Default::default();
-    let restart = Restart { base, time, parent, leavers, cards, sound }.into_handover();
+    let (time, leavers, cards, sound, neighbours) = Default::default();
+    let restart = Restart { base, time, parent, leavers, cards, sound, neighbours }.into_handover();
     let next = before.after(&restart).latest().clone();
     let shown = [added, chosen, &carry(&mut chain, restart)];
     let [whole, short] =

@@ -50,9 +50,12 @@ impl Consensus {
     pub(super) fn unopened(&self) -> Option<Hindrance> {
         let has_opened = self.record.last_vote.is_some() || self.certified.tip.is_some();
         let restart = self.committees.restart().filter(|it| !has_opened && !it.sound.is_empty())?;
-        let needed = self.committees.of(restart.base.round)?.majority();
-        let joined = self.restart.heard_among(&restart.sound, &self.record);
-        (joined < needed).then_some(Hindrance::Unopened { joined, needed })
+        let own = (&restart.sound, self.committees.of(restart.base.round)?.majority());
+        let others = restart.neighbours.iter().map(|(some, needed)| (some, usize::from(*needed)));
+        [own].into_iter().chain(others).find_map(|(some, needed)| {
+            let joined = self.restart.heard_among(some, &self.record);
+            (joined < needed).then_some(Hindrance::Unopened { joined, needed })
+        })
     }
 
     /// Whether too few producers can lead for any block to be made.

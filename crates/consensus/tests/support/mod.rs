@@ -65,6 +65,7 @@ impl Setup {
 
     fn plan_restart(&mut self) {
         let restart = Restart {
+            neighbours: Vec::new(),
             base: self.genesis,
             time: Timestamp::ZERO,
             parent: self.committee.hash(),

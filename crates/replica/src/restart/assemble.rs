@@ -3,8 +3,8 @@
 //! The *base* is the certified block of the highest round that any card holds whole. Consensus lets no block be
 //! prepared unless it descends from every block that is confirmed in an earlier round. So if the base's round
 //! covers the locks of a majority that votes no more, it descends from every confirmed block: the restart
-//! is *lossless*. That holds in the middle of a change too, since such a majority meets every quorum of the
-//! committees before and after it.
+//! is *lossless*. In the middle of a change it takes a majority of both committees, since one of either may
+//! meet a final quorum of the other in a single Byzantine producer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use marrowgate_types::{
 };
 
 use super::join::counts;
-use super::{Card, Holdings, RestartError};
+use super::{Card, Holdings, RestartError, follow};
 use crate::Config;
 
 /// What the operator decides.
@@ -147,6 +147,27 @@ fn check_enough(next: &Committee, cards: &[Checked<'_>]) -> Result<(), RestartEr
     if found < needed { Err(RestartError::TooFewCards { found, needed, absent }) } else { Ok(()) }
 }
 
+/// The committees that may have work beside `old`, by the word of any of the `cards`.
+fn neighbours<'a>(
+    known: &Committees,
+    old: &Committee,
+    cards: impl Iterator<Item = &'a Holdings>,
+) -> Vec<Committee> {
+    let mut found = Vec::new();
+    for card in cards {
+        let is_settled = old.is_restart() || card.finalized.round.epoch() == old.epoch();
+        let outgoing = known.all().iter().rev().nth(1).filter(|_| !is_settled);
+        let decided = card.decided.as_ref().filter(|_| card.block.round.epoch() == old.epoch());
+        let incoming = decided.map(|change| old.after(change));
+        for other in outgoing.map(|it| (**it).clone()).into_iter().chain(incoming) {
+            if other.seats() != old.seats() && !found.contains(&other) {
+                found.push(other);
+            }
+        }
+    }
+    found
+}
+
 /// Makes a restart of the chain of `config` from the `cards`, in whatever order they are.
 pub fn assemble(
     config: &Config,
@@ -170,17 +191,31 @@ pub fn assemble(
     let mut sound: Vec<_> = sound.collect();
     let known = eligible.iter().map(|(it, _)| it.known_final_height);
     let known_final_height = known.max().unwrap_or_default();
-    let is_lossless = sound.len() >= old.majority() && known_final_height <= base.height;
+    sound.sort_unstable();
+    let others =
+        neighbours(&follow(config, &best.handovers)?, &old, eligible.iter().map(|it| it.0));
+    // Only those with a seat at the base can open the timeline. That caps it when one producer becomes two.
+    let share = |other: &Committee| {
+        let shared = other.ids().filter(|&id| old.has(id)).count();
+        let sound: Vec<_> = sound.iter().copied().filter(|&id| other.has(id)).collect();
+        (sound, other.majority().min(shared) as u16)
+    };
+    let mut neighbours: Vec<_> = others.iter().map(share).collect();
+    let counts = neighbours.iter().map(|(some, needed)| (some.len(), usize::from(*needed)));
+    let own = (sound.len(), old.majority());
+    let shortfall = [own].into_iter().chain(counts).find(|(sound, needed)| sound < needed);
+    let is_lossless = shortfall.is_none() && known_final_height <= base.height;
     if !is_lossless && !choices.may_lose_blocks {
-        let (sound, needed) = (sound.len(), old.majority());
+        let (sound, needed) = shortfall.unwrap_or(own);
         return Err(RestartError::MayLoseBlocks { base: base.height, sound, needed });
     }
-    sound.retain(|_| is_lossless);
-    sound.sort_unstable();
+    if !is_lossless {
+        (sound, neighbours) = Default::default();
+    }
 
     let seated = cards.iter().filter(|(it, _)| next.id_of(it.key).is_some());
     let (time, cards) = (best.time, seated.map(|(it, _)| (it.key, it.number)).collect());
-    let restart = Restart { base, time, parent: old.hash(), leavers, cards, sound };
+    let restart = Restart { base, time, parent: old.hash(), leavers, cards, sound, neighbours };
     let next = next.on(restart.timeline());
     let handovers = [&best.handovers[..], &[Arc::new(restart.into_handover())]].concat();
     Ok(Assembled {

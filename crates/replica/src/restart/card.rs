@@ -8,8 +8,8 @@ use marrowgate_ledger::State;
 use marrowgate_store::load_met;
 use marrowgate_store::trust::{Trust, draw_card};
 use marrowgate_types::{
-    Address, BlockHash, BlockRef, Certificate, Claim, Committees, Handover, Hash, Height, Lineage,
-    Round, Signature, Statement, TimelineTag, Timestamp, encode,
+    Address, BlockHash, BlockRef, Certificate, Change, Claim, Committees, Handover, Hash, Height,
+    Lineage, Round, Signature, Statement, TimelineTag, Timestamp, encode,
 };
 
 use super::{RestartError, check_fit, follow};
@@ -36,6 +36,8 @@ pub struct Holdings {
     pub certificate: Option<Arc<Certificate>>,
     /// Those that lead from the genesis to its committee.
     pub handovers: Vec<Arc<Handover>>,
+    /// The change that is decided as of that block, and whose epoch has yet to begin.
+    pub decided: Option<Change>,
     /// The last final block that the node has run.
     pub finalized: BlockRef,
     /// The blocks after that, up to the latest.
@@ -105,6 +107,10 @@ pub(super) fn handovers_in(state: &State) -> Result<Vec<Arc<Handover>>, Halt> {
 fn latest_held(recovered: &Recovered, lock: Option<&Arc<Certificate>>) -> Result<Tip, Halt> {
     let Recovered { ledger, blocks, tree, .. } = recovered;
     let mut latest = tree.trunk.confirmed().clone();
+    // A join will set this data aside, and a restore gives back only what a certificate makes final.
+    if recovered.log_final > latest.block.height {
+        return Ok(tree.trunk.finalized().clone());
+    }
     for certificate in tree.best_confirmed.iter().chain(lock) {
         let block = certificate.block;
         if block.round > latest.block.round
@@ -156,6 +162,7 @@ pub fn card(config: &Config, disk: &Arc<dyn Disk>, now: Timestamp) -> Result<Car
         time: state.time(),
         certificate,
         handovers: handovers_in(&state)?,
+        decided: state.decision(state.epoch().number + 1).map_err(Halt::from)?.map(|it| it.change),
         finalized,
         unfinal: unfinal_branch(tree, block),
         anchor: hard_lock.filter(|it| it.round > finalized.round).unwrap_or(finalized),

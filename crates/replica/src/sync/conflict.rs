@@ -91,7 +91,7 @@ impl Syncer {
     /// is enough to wait, but only a proof stops the node.
     ///
     /// Where its blocks may be of a [lost branch](crate::past), somebody must show that they are not. Only a
-    /// producer does without that in the end, since a majority may need it.
+    /// producer that has joined a restart does without that in the end, since a majority may need it.
     pub(super) fn vet_offer(
         &mut self,
         around: &mut Around<'_>,
@@ -121,14 +121,17 @@ impl Syncer {
                 "a peer says that its chain does not go on from it, and none shows that it does"
             }
             Past::GoneBack => GONE_BACK,
-            _ if around.io.is_producer() => return self.aim_at(around, target),
+            _ if around.io.is_producer() && !around.io.committee.timeline().is_first() => {
+                return self.aim_at(around, target);
+            }
             _ => {
                 "nobody shows that the chain goes on from it, and an earlier release may have lost it"
             }
         };
         tracing::error!(
             "this node stays at final block {height} ({hash}), since {reason}. If the other nodes are \
-             making blocks, move this node's data folder aside and restart it: it then follows them"
+             making blocks, move this node's data folder aside and restart it: it then follows them. If \
+             they need this producer for that, restart the chain instead: see `marrowgate chain restart`"
         );
     }
 

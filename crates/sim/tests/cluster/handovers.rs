@@ -10,7 +10,7 @@ use crate::archive::recall_all;
 use crate::net::Net;
 
 /// Lets no block of a later epoch than the first be proposed.
-fn hold_back_the_next_epoch(net: &mut Net) {
+pub(crate) fn hold_back_the_next_epoch(net: &mut Net) {
     net.tamper = Some(Box::new(|_, _, message| match &message {
         Message::Consensus(consensus::Message::Proposal(it)) if it.block.round.epoch() > 0 => None,
         _ => Some(message),

@@ -146,6 +146,30 @@ fn a_lossless_restart_makes_no_block_until_a_majority_of_the_old_committee_has_j
 }
 
 #[test]
+fn in_the_middle_of_a_change_a_lossless_restart_needs_a_majority_of_both_committees() {
+    let mut net = net(5, 0);
+    crate::handovers::hold_back_the_next_epoch(&mut net);
+    let removal = net.unseat(4);
+    net.approve(&removal, 0);
+    net.until("it is final", 60_000, |net| net.replica(0).committees().latest().epoch() == 1);
+    net.run_slots(4);
+    let all = cards(&mut net, [0, 1, 4, 2, 3]);
+    net.tamper = None;
+    let choices = without(&net, &[2, 3]);
+    let refused = net.assemble(&all[..3], &choices);
+    assert!(matches!(refused, Err(RestartError::MayLoseBlocks { sound: 2, needed: 3, .. })));
+
+    let file = net.assemble(&all, &Choices::default()).unwrap().lineage;
+    [0, 1, 4].into_iter().for_each(|at| assert!(join_and_start(&mut net, at, &file)));
+    net.run_slots(10);
+    assert_eq!(net.view(0).hindrance, Some(Hindrance::Unopened { joined: 2, needed: 3 }));
+    assert!((2..4).all(|at| join_and_start(&mut net, at, &file)));
+    net.until("it opens", 60_000, |net| net.view(0).ready);
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
 fn a_card_gives_one_vote_though_its_home_is_put_back_and_joins_again() {
     for bits in 0..8 {
         let [is_copy, keeps_marks, had_no_mark] = [1, 2, 4].map(|bit| bits & bit > 0);
