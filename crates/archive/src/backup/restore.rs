@@ -112,7 +112,8 @@ impl Restore {
             own = open_own()?;
         }
         own.is_own = true;
-        let mut sources: Vec<_> = [own].into_iter().chain(backups).collect();
+        // A source whose state is lost shows its timeline only once its blocks have been searched.
+        let mut sources = Merged::whole([own].into_iter().chain(backups).collect())?.sources;
         for source in &mut sources {
             match source.end_at_fork()? {
                 true if source.is_own => return Err(Flaw::Unjoined),

@@ -90,15 +90,16 @@ impl Home {
         let (name, earlier_names) = (NAME_IN_HOME.into(), vec![]);
         let mut places = vec![MarkPlace { disk, name, earlier_names, is_outside_home: false }];
         let place_in = |folder: &Path| self.mark_place_in(folder, genesis, key);
-        // A devnet's marks are swept away.
-        if genesis.name == DEVNET_NAME && !matches!(marks, Marks::In(_)) {
+        // A devnet's marks in the usual folder are swept away, so its data never counts on them.
+        let is_devnet = genesis.name == DEVNET_NAME;
+        if is_devnet && !matches!(marks, Marks::In(_)) {
             expect_no_mark(&*self.open_disk()?)?;
         }
         match marks {
             Marks::None => {}
             Marks::In(folder) => places.push(place_in(folder).map_err(at(folder))?),
             Marks::Usual => match default_folder().and_then(|folder| place_in(&folder)) {
-                Ok(place) => places.push(place),
+                Ok(place) => places.push(MarkPlace { is_outside_home: !is_devnet, ..place }),
                 Err(error) => tracing::debug!(%error, "the default folder of marks is unusable"),
             },
         }
