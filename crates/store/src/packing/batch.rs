@@ -141,3 +141,28 @@ fn read_call(contract: Address, section: &mut Reader<'_>) -> io::Result<Call> {
         tip: Amount(section.number()?),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_types::Basis;
+
+    use super::*;
+    use crate::packing::samples::{CHAIN, transaction};
+
+    #[test]
+    fn a_basis_and_a_greatest_price_come_back_exactly() {
+        let plain = transaction(0, 0, Action::Cancel { nonce: Nonce(1) });
+        let bases = [None, Some(Basis { turn: 1, term: u64::MAX, version: 2 })];
+        let all = bases.into_iter().flat_map(|basis| {
+            [None, Some(u64::MAX)].map(|max_price| {
+                let conditions = Conditions { basis, max_price };
+                Transaction::new(Body { conditions, ..plain.body().clone() }, Signature::ZERO)
+                    .unwrap()
+            })
+        });
+        let all = Vec::from_iter(all);
+        let mut bytes = Vec::new();
+        pack_batch(CHAIN, &Batch::new(ProducerId(0), BatchKind::Ordinary, all.clone()), &mut bytes);
+        assert_eq!(unpack_batch(CHAIN, &mut &bytes[..]).unwrap().2, all);
+    }
+}

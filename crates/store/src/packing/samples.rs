@@ -81,10 +81,6 @@ pub fn varied(picks: &[(u8, u64, u128)]) -> LoggedBlock {
         };
         let mut body = transaction(number % 4, number, action).body().clone();
         body.expires = (form & 8 > 0).then_some(Timestamp(number));
-        body.conditions = Conditions {
-            basis: (form & 32 > 0).then_some(Basis { turn: form.into(), term: number, version: 1 }),
-            max_price: (form & 64 > 0).then_some(number),
-        };
         body.chain = if form & 16 > 0 { ChainId::ZERO } else { CHAIN };
         let sent = Transaction::new(body, Signature([form; 64])).unwrap();
         let mut usual = receipt(&sent, amount % 3);
