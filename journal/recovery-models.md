@@ -22,14 +22,14 @@ The design had passed a search of 13.8 million states with no Byzantine producer
 | Finding | The shortest run | Outcome |
 | --- | --- | --- |
 | "The base has the highest round" can drop a final block that an honest card holds | Four become five. With one Byzantine vote, the old committee makes a block final and the new one confirms a rival in a later round | Fixed: the base must descend from every sound card's hard lock |
-| In a handover, one Byzantine card can make "lossless" false | Five become four. Cards of `a`, `b` and the Byzantine `e` are a majority of five, while `c`, `d` and `e` make a block final among four | A limit. A majority of both committees would end it, which the model confirms. But a site that is lost in a change would then always need `--may-lose-blocks` |
+| In a handover, one Byzantine card can make "lossless" false | Five become four. Cards of `a`, `b` and the Byzantine `e` are a majority of five, while `c`, `d` and `e` make a block final among four | At first kept as a limit, and then fixed: it takes a majority of both committees. A site that is lost in a change may now need `--may-lose-blocks` |
 | A lossless restart survives fewer Byzantine producers than final blocks do | Two of seven | A limit, as it was of emergency restarts: a majority and a final quorum have only two in common |
 | A change that was final at the base still has a valid handover, for the very epoch that the restart takes | Two producers that the restart left out follow it, and fork the new timeline | The code already refused it. It is now a weakening |
 
 The first was a wrong guess of the model's own. It compared a base and a lock by round, because two sound cards can be locked on sibling blocks, and only a later round frees
 a soft lock. That is right for soft locks and wrong for hard ones. The search said so on its first run.
 
-Each of 22 weakened rules gives its violation, and the tests demand that. The larger searches found nothing else in 60 million states. The largest had 21.6 million, for four machines,
+Each of 23 weakened rules gives its violation, and the tests demand that. Before the rule of two committees, which only refuses more, the larger searches found nothing else in 60 million states. The largest had 21.6 million, for four machines,
 four blocks, two changes and a restart. Those with a Byzantine producer lose no disk, since beside one a lost disk counts as a second.
 
 ## Stories on the old design

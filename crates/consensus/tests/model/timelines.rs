@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use marrowgate_consensus::Record;
-use marrowgate_types::{BlockRef, Phase, ProducerId, Round};
+use marrowgate_types::{BlockRef, Committee, Phase, ProducerId, Round};
 
 use crate::adversary::Adversary;
 use crate::producer::{Disk, World};
@@ -17,13 +17,14 @@ use crate::{Bounds, PACED, THREE, UNANIMOUS, search};
 /// When a restart is called lossless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lossless {
-    /// A majority of the base's committee has sound disks, and the base covers their locks.
+    /// A majority of the base's committee has sound disks, and the base covers their locks. In a handover they
+    /// must be a majority of the other committee too, or all who sit in both.
     ByTheRule,
     WithOneCardTooFew,
     WithBlankDisks,
     WithoutSoftLocks,
-    /// The rule, held to keep final blocks however many producers are Byzantine.
-    BeyondItsLimit,
+    /// In a handover, the other committee is not asked.
+    OfOneCommittee,
 }
 
 /// What a producer's card shows of its record.
@@ -54,10 +55,10 @@ impl Card {
     }
 }
 
-/// The fewest producers that a majority has in common with a quorum of the same committee or of a neighbour.
+/// The fewest producers that a majority has in common with a quorum of the same committee.
 fn least_overlap(world: &World, phase: Phase) -> usize {
-    let pairs = world.setup.neighbours().into_iter().flat_map(|(a, b)| [(a, b), (b, a)]);
-    let overlaps = pairs.map(|(a, b)| a.majority() + b.quorum(phase) - a.size().max(b.size()));
+    let committees = world.setup.known.iter().map(|it| it.latest());
+    let overlaps = committees.map(|it| it.majority() + it.quorum(phase) - it.size());
     overlaps.min().expect("there is a committee")
 }
 
@@ -73,10 +74,6 @@ pub(crate) fn check_restarts(
         adversary.certificates.iter().filter(move |it| it.phase == phase).map(|it| it.block)
     };
     let faults = bounds.liars.len() + bounds.count(Disk::Old);
-    let is_promised = |phase| {
-        faults < least_overlap(world, phase)
-            || (bounds.lossless, phase) == (Lossless::BeyondItsLimit, Phase::Finalize)
-    };
     // A timeline that has made no block gives no lossless restart.
     let first = Some(world.setup.genesis).filter(|_| world.setup.first_epoch() == 0);
     for base in certified(Phase::Prepare).chain(first) {
@@ -87,14 +84,23 @@ pub(crate) fn check_restarts(
             honest
                 .is_none_or(|it| it.1.iter().any(|card| card.vouches_for(world, &base, finalized)))
         };
-        let committee = world.setup.voters(base.round);
+        let (committee, epoch) = (world.setup.voters(base.round), base.round.epoch() as usize);
+        let is_settled = epoch == world.setup.first_epoch() || finalized.epoch() == epoch as u64;
+        let outgoing = epoch.checked_sub(1).filter(|_| !is_settled);
+        let others = [outgoing, Some(epoch + 1)].into_iter().flatten();
+        let others = others.filter(|_| bounds.lossless != Lossless::OfOneCommittee);
+        let others = others.filter_map(|it| Some(&**world.setup.known.get(it)?.latest()));
         let spared = usize::from(bounds.lossless == Lossless::WithOneCardTooFew);
-        if committee.ids().filter(vouches).count() + spared < committee.majority() {
+        let are_enough = |other: &Committee| {
+            let shared = || other.ids().filter(|&id| committee.has(id));
+            shared().filter(vouches).count() + spared >= other.majority().min(shared().count())
+        };
+        if !others.chain([committee]).all(are_enough) {
             continue;
         }
         for phase in [Phase::Confirm, Phase::Finalize] {
             let lost = certified(phase).find(|it| !world.tree.descends(&base, it));
-            if let Some(lost) = lost.filter(|_| is_promised(phase)) {
+            if let Some(lost) = lost.filter(|_| faults < least_overlap(world, phase)) {
                 return Err(format!(
                     "a lossless restart loses a block: {phase:?} {lost:?}, base {base:?}"
                 ));
@@ -142,12 +148,24 @@ fn a_base_that_covered_only_the_hard_locks_would_lose_a_block() {
 }
 
 /// A majority of five and a final quorum of the four who stay have only one in common.
+const FIFTH_LEAVES: Bounds = Bounds {
+    producers: 5,
+    final_quorum: None,
+    liars: &[0],
+    changes: &[Leave(4)],
+    rounds: &[SECOND + 1],
+    ..THREE
+};
+
+#[test]
+fn a_byzantine_card_hides_no_final_block_while_a_fifth_leaves() {
+    search::check(FIFTH_LEAVES, &["final after a change", "a restart in a handover"]);
+}
+
 #[test]
 #[should_panic = "a lossless restart loses a block: Finalize"]
-fn one_byzantine_card_can_hide_a_final_block_while_a_fifth_leaves() {
-    let bounds = Bounds { producers: 5, final_quorum: None, changes: &[Leave(4)], ..THREE };
-    let bounds = Bounds { liars: &[0], rounds: &[SECOND + 1], ..bounds };
-    search::check(Bounds { lossless: Lossless::BeyondItsLimit, ..bounds }, &[]);
+fn a_majority_of_only_the_bases_committee_would_lose_a_final_block() {
+    search::check(Bounds { lossless: Lossless::OfOneCommittee, ..FIFTH_LEAVES }, &[]);
 }
 
 /// Every producer has joined a lossless restart.

@@ -13,7 +13,7 @@
 //! 2. A stopped node signs a card of what it holds. Starting the node voids the card.
 //! 3. The cards make one file, which names a base and a committee. Its hash is the new timeline's id.
 //! 4. A restart is lossless if a majority of the base's committee gave sound cards, and the base covers
-//!    their locks. It opens once such a majority has joined.
+//!    their locks. It opens once such a majority has joined. In a handover that goes for both committees.
 //! 5. Only a join changes a node's timeline. It uses up the card, and without one the node joins blank.
 //! 6. The id is in every handshake and vote. An earlier timeline counts only up to the base.
 //! 7. Within a timeline, every final certificate is a fact, whoever shows it.
@@ -41,6 +41,7 @@ enum Weakening {
     OneCardTooFew,
     BlankCardsCount,
     CardsOfAnUnopenedTimelineCount,
+    OnlyTheBasesCommitteeCounts,
     NoOpeningQuorum,
     FileAloneGivesAVote,
     CardServesTwoFiles,
@@ -67,8 +68,6 @@ struct Case {
     loses_disks: bool,
     /// Whether restarts that may lose blocks are tried too.
     has_lossy: bool,
-    /// A stricter rule than the product's: in a handover, lossless needs a majority of both committees.
-    counts_both_committees: bool,
     weakening: Option<Weakening>,
 }
 
@@ -84,7 +83,6 @@ fn case([founders, spares]: [usize; 2], [blocks, restarts, changes]: [u32; 3]) -
         changes,
         loses_disks,
         has_lossy,
-        counts_both_committees: false,
         weakening,
     }
 }
@@ -98,16 +96,8 @@ impl Case {
         Self { byzantine, loses_disks: false, ..self }
     }
 
-    fn strict(self) -> Self {
-        Self { counts_both_committees: true, ..self }
-    }
-
     fn holds(self) {
-        self.avoids(&Violation::ALL);
-    }
-
-    fn avoids(self, violations: &[Violation]) {
-        if let Some((violation, story)) = search::find(&self, violations) {
+        if let Some((violation, story)) = search::find(&self, &Violation::ALL) {
             panic!("counterexample: {violation:?} in {self:?}\n{story}");
         }
     }
@@ -142,14 +132,17 @@ fn a_byzantine_producer_forks_no_timeline_and_takes_no_final_block_from_a_lossle
     case([5, 0], [3, 1, 0]).with_byzantine(1).holds();
 }
 
+#[test]
+fn a_byzantine_producer_breaks_nothing_in_a_handover() {
+    case([4, 1], [3, 1, 1]).with_byzantine(1).lossless().holds();
+    case([5, 0], [3, 1, 1]).with_byzantine(1).lossless().holds();
+}
+
 /// A majority of five and a final quorum of four have only one in common.
 #[test]
-fn in_a_handover_a_byzantine_producer_forks_no_timeline_but_can_make_the_claim_false() {
-    let leaves = case([5, 0], [3, 1, 1]).with_byzantine(1).lossless();
-    leaves.gives(FalseClaim);
-    leaves.strict().holds();
-    leaves.avoids(&[Fork, Stray]);
-    case([4, 1], [3, 1, 1]).with_byzantine(1).lossless().holds();
+fn in_a_handover_a_lossless_restart_needs_a_majority_of_both_committees() {
+    let case = case([5, 0], [3, 1, 1]).with_byzantine(1).lossless();
+    case.needs(Weakening::OnlyTheBasesCommitteeCounts, FalseClaim);
 }
 
 /// A majority and a final quorum of seven have only two in common, though two final quorums have three.
@@ -194,7 +187,7 @@ fn every_condition_of_a_lossless_restart_is_needed() {
 
 #[test]
 fn the_base_must_descend_from_every_hard_lock() {
-    let case = case([4, 1], [4, 1, 1]).with_byzantine(1).lossless().strict();
+    let case = case([4, 1], [4, 1, 1]).with_byzantine(1).lossless();
     case.needs(Weakening::RoundsAloneCoverLocks, FalseClaim);
 }
 
@@ -242,10 +235,7 @@ fn large_two_changes_and_a_restart_break_nothing() {
 
 #[test]
 #[ignore = "a larger search"]
-fn large_a_byzantine_producer_in_a_handover_can_only_make_the_claim_false() {
-    for machines in [[4, 1], [5, 0]] {
-        let case = case(machines, [4, 1, 1]).with_byzantine(1).lossless();
-        case.avoids(&[Fork, Stray]);
-        case.strict().holds();
-    }
+fn large_a_byzantine_producer_breaks_nothing_in_a_longer_handover() {
+    case([4, 1], [4, 1, 1]).with_byzantine(1).lossless().holds();
+    case([5, 0], [4, 1, 1]).with_byzantine(1).lossless().holds();
 }

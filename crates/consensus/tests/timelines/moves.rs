@@ -235,7 +235,7 @@ impl<'a> Rules<'a> {
     fn guards(&self, base: Id) -> impl Iterator<Item = Set> + use<> {
         let state = self.state;
         let others = [Some(state.next_committee(base)), state.outgoing_committee(base)];
-        let counts_others = self.case.counts_both_committees;
+        let counts_others = !self.is(Weakening::OnlyTheBasesCommitteeCounts);
         let others = others.into_iter().flatten().filter(move |_| counts_others);
         others.chain([state.committee(base)])
     }
@@ -243,7 +243,12 @@ impl<'a> Rules<'a> {
     /// Whether `some` honest machines, with the Byzantine ones, are enough for a lossless restart.
     fn are_enough(&self, base: Id, some: Set) -> bool {
         let (all, spared) = (some.or(self.state.byzantine()), self.is(Weakening::OneCardTooFew));
-        self.guards(base).all(|it| it.and(all).len() + u32::from(spared) >= it.majority())
+        // Only those with a seat at the base can open the timeline, which caps what another committee asks.
+        let seated = self.state.committee(base);
+        self.guards(base).all(|it| {
+            let shared = it.and(seated);
+            shared.and(all).len() + u32::from(spared) >= it.majority().min(shared.len())
+        })
     }
 
     /// Rule 4.
@@ -263,7 +268,7 @@ impl<'a> Rules<'a> {
             // As for a vote: a soft lock yields to a later round, and a hard lock to nothing.
             _ => disk.tip <= base && state.descends(base, disk.hard_lock),
         };
-        let seated = self.guards(base).fold(Set::EMPTY, Set::or).and(state.honest());
+        let seated = state.committee(base).and(state.honest());
         let on_timeline = state.those(|it| it.disk.timeline == Some(entry.timeline)).and(seated);
         let (covered, whole) = (state.those(|it| is_covered(&it.disk)), state.committee(base));
         for sound in covered.and(seated).subsets() {
