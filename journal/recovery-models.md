@@ -64,7 +64,7 @@ The first two now have directed tests. The model could not have found the first.
 
 Damaged disks came last, and one of 1,500 such stories stopped. A lone producer could run its log only up to block 8, and its card named that block. The log also showed later final
 blocks, so its own join set the data aside, and the restore up to the base gave it no block at all. Nobody then held the base. Nothing is lost, since the data is kept. By reading, that
-restore looks for a certificate only in the log, which began after the base.
+restore looked for a certificate only in the log, which began after the base. Two later seeds stopped the same way, because damage hid which timeline the data was of. All three are fixed.
 
 Several failures were the checkers' own, and the first changed the runbook's first step.
 
@@ -73,6 +73,7 @@ Several failures were the checkers' own, and the first changed the runbook's fir
 | every node's height comes to agree in a halt | A follower that is behind catches up only once blocks are made. Only the producers must reach the highest block |
 | the final heights agree | A follower may know that a block is final while a bare majority has only confirmed it. The confirmed heights count |
 | a producer always takes a follower's later blocks | It takes no state that would skip blocks which nobody could fetch later, and says so. The operators then restore the follower's data into it |
+| a producer always catches up from another | On a chain that 0.5.0 may have run, it fetches no state without proof. One story in 400 then needs its data moved aside, as its log says |
 | the base is a block that some node has shown | It may be only prepared. A timeline now inherits its past once a node has shown the base |
 | both ends of a link are on one timeline | One end may have joined while a partition hid that the link had broken |
 

@@ -216,6 +216,19 @@ impl Story {
             self.count(Seen::FollowerRestored);
             self.switch_on(at)?;
         }
+        // On such a chain a node stays where it is if nobody can show what follows its blocks. Its log then
+        // says to move its data aside.
+        if is_doubted {
+            self.run.pass_until(self.run.time_for_healing_ms(), agree)?;
+            for &at in &producers {
+                let cluster = &mut self.run.cluster;
+                if !has_it(cluster, at) && producers.iter().any(|&it| has_it(cluster, it)) {
+                    cluster.replace_disk(at, MemDisk::new());
+                    self.has_lost_data = true;
+                    self.switch_on(at)?;
+                }
+            }
+        }
         self.run.await_that("the heights agree", |run| agree(&run.cluster))?;
         Ok(producers.first().map(|_| last))
     }
