@@ -1,9 +1,18 @@
 //! Reads a file that gives some members another id or address.
 
-use super::{BadRows, Mistake, SheetErrors};
+use super::{BadRows, Mistake, SheetErrors, id, stands_for_none};
 use crate::table::{Column, Table};
 
 const NAMES: [&str; 2] = ["member", "new"];
+
+/// An address as it is, and an id as any sheet's.
+fn read_cell(text: &str) -> Result<String, Mistake> {
+    match text.parse::<marrowgate_types::Address>() {
+        Ok(_) => Ok(text.into()),
+        Err(_) if stands_for_none(text) => Err(Mistake::NoId(text.into())),
+        Err(_) => id::read(text),
+    }
+}
 
 /// Each row's member, and what they get, in the file's order.
 pub fn read(bytes: &[u8]) -> Result<Vec<[String; 2]>, SheetErrors> {
@@ -24,7 +33,10 @@ pub fn read(bytes: &[u8]) -> Result<Vec<[String; 2]>, SheetErrors> {
         let too_many = delimiter.filter(|_| has_extra_cells).map(Mistake::TooManyCells);
         match too_many.or_else(|| NAMES.into_iter().zip(header.positions).find_map(mistake_in)) {
             Some(mistake) => bad_rows.add(row.line, mistake),
-            None => pairs.push(header.positions.map(|at| row.value(at).to_owned())),
+            None => match header.positions.map(|at| read_cell(row.value(at))) {
+                [Ok(member), Ok(new)] => pairs.push([member, new]),
+                [Err(mistake), _] | [_, Err(mistake)] => bad_rows.add(row.line, mistake),
+            },
         }
     })?;
     bad_rows.check()?;

@@ -24,6 +24,9 @@ for rows in [cat], [("3" if CONTROL else "1", bens, 10), cat]:
 said = net.run("treasury", "rekey", treasury, "--lost", adas, lost).stderr
 if advice := re.search(r'it may mean "(.*)", so write that', said):
     net.run("treasury", "rekey", treasury, "--lost", advice[1], lost)
+elif "treasury readmit" in said:
+    net.json("treasury", "readmit", treasury, adas, "--as", "ada", "--shares", 0)
+    net.json("treasury", "rekey", treasury, "--lost", adas, lost)
 net.run("treasury", "cash-out", treasury, "--cancel", reference)
 bad = "Ben got Ada's refund" if net.balance(bens) else "Ada's refund cannot reach her"
 verdict(net.balance(adas) != 50 * COIN, bad, "Ada got her refund")

@@ -233,7 +233,7 @@ impl Planner<'_> {
             let missing = || format!("nothing was sent: member {name} is not in the register");
             let Identity { number, id, member, .. } = identity.with_context(missing)?;
             let member = match member {
-                None if self.reason == Reason::Lose => self.leaver(id).await?,
+                None if self.reason == Reason::Lose => self.leaver(number, id).await?,
                 member => member,
             };
             let member = member.with_context(missing)?;
@@ -253,7 +253,13 @@ impl Planner<'_> {
         Ok(plan)
     }
 
-    async fn leaver(&self, id: String) -> anyhow::Result<Option<Member>> {
+    async fn leaver(&self, number: u64, id: String) -> anyhow::Result<Option<Member>> {
+        let latest = self.books.reader.identity(&Who::Id(id.clone())).await?;
+        ensure!(
+            latest.is_some_and(|it| it.number == number),
+            "nothing was sent: that member has left, and their id has since been another's. Bring them back \
+             first, with `treasury readmit`, their address and a free id as --as"
+        );
         Ok(match self.books.reader.each_payee(&[&id]).await?[..] {
             [Payee::At(address)] => Some(Member { id, address, shares: 0 }),
             _ => None,
@@ -269,6 +275,10 @@ impl Planner<'_> {
     ) -> anyhow::Result<Option<Change>> {
         let (reader, id) = (&self.books.reader, member.id.clone());
         if self.reason == Reason::Rename {
+            ensure!(
+                new.parse::<Address>().is_err(),
+                "nothing was sent: {new} is an address, and no id. For a new key, use `treasury rekey`"
+            );
             return Ok((new != id).then(|| Change::Rename { id, new_id: new.into() }));
         }
         let address = match new {
@@ -436,6 +446,12 @@ pub(super) async fn readmit(args: Readmit, global: &Global) -> anyhow::Result<()
     let identity = reader.identity(&who(&name)).await?;
     let Identity { number, id, member: present, .. } =
         identity.with_context(|| format!("nothing was sent: no member has ever had {name:?}"))?;
+    if present.is_none() && matches!(who(&name), Who::Id(_)) {
+        ensure!(
+            !matches!(reader.payees(None, &[&name]).await?.1[..], [Payee::Latest(_)]),
+            "nothing was sent: two members have had the id {name:?}, so name the leaver by their address"
+        );
+    }
     let left_with = match (who(&name), reader.each_payee(&[&id]).await?.pop()) {
         (Who::Address(address), _) | (_, Some(Payee::At(address))) => Some(address),
         _ => None,
