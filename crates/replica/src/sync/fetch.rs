@@ -27,6 +27,9 @@ const LONGEST_TIMEOUT_MS: u64 = 8_000;
 /// About the most that one peer is asked for beside a block's stripes. A far and lossy connection
 /// needs 10 s for a full reply, in which the same would be asked of four more peers.
 const BYTES_BESIDE_STRIPES: u64 = 32 << 10;
+/// A block that so many peers in a row have failed to supply may have lost to another, and then nobody
+/// has it. It gets no stripes, whose empty replies would leave no peer to ask for the block that won.
+const DOUBTFUL_FAILURES: u64 = 2;
 /// The pause after each empty reply grows by this, up to the longest.
 const PAUSE_MS: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 500;
@@ -137,7 +140,10 @@ impl Syncer {
         }
         for want in wants {
             let striping = match want {
-                Want::Batches(hash) => self.stripe(around, hash),
+                Want::Batches(hash) => {
+                    let failures = known.get(&want).map_or(0, |it| it.failures);
+                    self.stripe(around, hash, failures < DOUBTFUL_FAILURES)
+                }
                 Want::Confirmed(_) | Want::Block(..) => Striping::No,
             };
             if striping == Striping::FromHolders && !known.contains_key(&want) {
@@ -293,6 +299,8 @@ impl Syncer {
             return;
         };
         attempts.asked = None;
+        // This peer was a guess, so an empty reply says nothing of the blocks that it claims.
+        self.fetcher.batches.end_rest(from);
         attempts.failures = if useful { 0 } else { attempts.failures + 1 };
         attempts.until_ms =
             around.io.uptime_ms + (attempts.failures * PAUSE_MS).min(LONGEST_PAUSE_MS);

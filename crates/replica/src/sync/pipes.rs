@@ -191,6 +191,11 @@ impl<T> Pipes<T> {
         awaited.map(|_| asked.items)
     }
 
+    /// Lets `peer` be asked again at once.
+    pub(crate) fn end_rest(&mut self, peer: Peer) {
+        self.pipes.entry(peer).and_modify(|pipe| pipe.resting_until_ms = 0);
+    }
+
     /// Gives up on the peers that are gone or have been silent too long, and returns their items.
     pub(crate) fn overdue(&mut self, now_ms: u64, is_linked: impl Fn(Peer) -> bool) -> Vec<T> {
         let (mut items, least_ms) = (Vec::new(), self.patience_ms(now_ms));

@@ -7,9 +7,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Message, Response, Update};
+use marrowgate_replica::{Event, Message, Response, Update};
 use marrowgate_sim::Processor;
-use marrowgate_types::{Action, Address, Amount, Hash, Height, Phase, Units, encode};
+use marrowgate_types::{
+    Action, Address, Amount, BatchHash, Block, Hash, Height, Phase, Units, encode,
+};
 
 use crate::ALICE;
 use crate::net::Net;
@@ -258,4 +260,34 @@ fn a_final_certificate_for_a_block_long_since_confirmed_takes_effect() {
         [view.finalized, view.confirmed].map(|it| it.state.balance(ALICE).unwrap().0),
         [3, 7]
     );
+}
+
+#[test]
+fn a_lost_block_that_nobody_has_does_not_keep_a_laggard_from_the_one_that_won() {
+    for (producers, laggard) in [(2, 2), (4, 3), (7, 6)] {
+        let mut net = Net::new(producers, 1);
+        net.mid_slot();
+        net.partition([laggard]);
+        for _ in 0..6 {
+            net.pay(0, ALICE, 5);
+            net.run_slots(1);
+        }
+        let next = Height(net.confirmed_height(laggard) + 1);
+        let won = net.replica(0).block_log().summary(next).unwrap().unwrap().block;
+        let batches = Vec::from_iter((0..200).map(|it| BatchHash([it; 32])));
+        let lost = (1..).map(|ms| Block {
+            time: won.time.after_ms(ms),
+            batches: batches.clone(),
+            ..Block::clone(&won)
+        });
+        let lost = lost.take(1_000).min_by_key(Block::hash).unwrap();
+        let certificate = net.view(0).confirmed.certificate.unwrap();
+        net.partition([]);
+        net.until("it has a link", 10_000, |net| !net.view(laggard).peers.is_empty());
+        let from = net.view(laggard).peers[0].peer;
+        let message = Message::Certified { certificate, block: Some(lost.into()) };
+        net.hand(laggard, Event::Received { from, message });
+        net.until("it has caught up", 10_000, |net| net.confirmed_height(laggard) > next.0 + 4);
+        assert_eq!(net.view(laggard).counters.state_syncs, 0);
+    }
 }

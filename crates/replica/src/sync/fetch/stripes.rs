@@ -40,8 +40,13 @@ impl Syncer {
         sources.filter(|(_, link)| holds(link)).map(|(peer, _)| peer).collect()
     }
 
-    /// Asks for the missing batches of `block` as far as the pipes have room.
-    pub(super) fn stripe(&mut self, around: &mut Around<'_>, hash: BlockHash) -> Striping {
+    /// Asks for the missing batches of `block` as far as the pipes have room, if it `may_ask`.
+    pub(super) fn stripe(
+        &mut self,
+        around: &mut Around<'_>,
+        hash: BlockHash,
+        may_ask: bool,
+    ) -> Striping {
         let tip = around.chain.target().map_or(0, |target| target.height.0);
         let Some(candidate) = around.chain.tree.get(hash) else { return Striping::No };
         let (height, Stage::Gathering(gathering)) = (candidate.block.height, &candidate.stage)
@@ -63,7 +68,7 @@ impl Syncer {
         wanted.shuffle(around.random);
         let mut holders = self.holders(around, height, slack);
         holders.shuffle(around.random);
-        for &peer in &holders {
+        for &peer in holders.iter().filter(|_| may_ask) {
             let count = self.fetcher.batches.room(peer, around.io.uptime_ms).min(wanted.len());
             if count > 0 {
                 let mut positions: Vec<_> = wanted.drain(..count).collect();
