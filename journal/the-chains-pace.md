@@ -64,7 +64,7 @@ The other two changes are independent of these. Real nodes ran on a machine with
 | Syncs of 1 s in slots of 300 ms | nothing final; 79 of 200 | 7.6 s; 22 of 200 |
 | Syncs of 2.5 s in such slots, real before and simulated after: slots with a block | 38% | all |
 | Three times what blocks hold, simulated: the longest wait through 4 producers; 16 | 8 slots; 15 | 3; 4 |
-| The same through 12 followers | 37 slots | 4 |
+| The same through 12 followers | 37 slots | 4 with a rule that was withdrawn |
 
 So waiting for a slow disk buys finality with slots. Senders wait for finality, but a long computation steps less often meanwhile.
 
@@ -75,8 +75,8 @@ So waiting for a slow disk buys finality with slots. Senders wait for finality, 
 - **That no batch should be asked for twice.** An author who withheld replies then cost 5 slots of 20. A repeat is now held back only while over 32 KiB are on the way.
 - **That a producer without a majority should refuse after a little.** Two cases of cancels, which send 20,000 transfers in a halt, showed that nodes are relied on to take them. They now wait in the outbox.
 - **That two blocks between the pools is enough.** Three of seven real runs still had a window of 8.6 to 9.3 s. A refusal shuts a node for a slot, and the node that opened first took all the room. Twice what the last block took bounds that.
-- **That a follower can judge by full blocks alone.** It refused a sender just after a backlog had ended, which a seed's demand for throughput caught. It now also needs a sign that its own transactions wait.
-  Halving its limit with each full block was tried too, and let waits reach 7 slots.
+- **That a follower can follow the same rule.** Limited to twice what a full block took from it, it kept waits to five slots. But it refused a sender while a backlog was ending, which the seeds' demand for throughput
+  caught, at seed 2,000,005 and after a narrower rule at 1,750,045. Halving its limit with each full block failed too. The rule was withdrawn. A follower probably needs its upstream to say that its transactions wait.
 - **That a pipe should learn a larger size of item faster than a smaller.** With that, one of five simulated runs at the limit of signature checks had a gap of 1,010 ms, where a test allows under 1,000. It was taken out, and the
   longest became 880. Other small changes moved that gap between 950 and 1,260, so its margin is thin.
 
@@ -89,6 +89,7 @@ And when the slot was shortened, rounds began after two new slots, while no bloc
 
 - Batches of up to 4 KiB are not acknowledged, so many light authors escape the window. On 500 kbit/s, where votes take a third of the link, some stories keep only 35 to 65% of their slots, and some have nothing final after 110 s.
   Acknowledging them needs a new version of the protocol.
+- Each follower still admits two whole blocks, so with full blocks its senders wait long.
 - A needed producer that is behind gives half of its link to new batches, so it takes twice as long to catch up as it could.
 - A needed disk that is too slow to wait for leaves nothing final.
 - Only a node whose own transactions are held up names a thin link. It also says `link` of a producer that is slow to check signatures, unless that one reports a starved processor.

@@ -1,4 +1,4 @@
-//! Three times as much is offered as blocks hold, through any number of nodes.
+//! Three times as much is offered as blocks hold, through any number of producers.
 
 use marrowgate_sim::Setup;
 use marrowgate_types::Units;
@@ -10,8 +10,8 @@ const SLOT_MS: u64 = 2_000;
 const BLOCK: u64 = 220;
 
 /// Gives the longest wait of an admitted sender in slots, and how full the blocks were in percent.
-fn overload(producers: usize, followers: usize, entrances: std::ops::Range<usize>) -> (u64, u64) {
-    let mut setup = Setup::new(producers, followers);
+fn overload(producers: usize, entrances: std::ops::Range<usize>) -> (u64, u64) {
+    let mut setup = Setup::new(producers, 0);
     (setup.params.block_time_ms, setup.params.ordinary_units) = (SLOT_MS, Units(100_000));
     let mut crowd = Crowd::new(setup, 0);
     crowd.entrances = entrances.clone().collect();
@@ -27,12 +27,6 @@ fn overload(producers: usize, followers: usize, entrances: std::ops::Range<usize
 #[test]
 fn through_producers_the_admitted_wait_three_slots() {
     let results = [(1, 0..1), (4, 0..1), (4, 0..4), (16, 0..3), (16, 0..16)]
-        .map(|(producers, entrances)| overload(producers, 0, entrances));
+        .map(|(producers, entrances)| overload(producers, entrances));
     assert!(results.iter().all(|&(slots, percent)| slots <= 3 && percent >= 90), "{results:?}");
-}
-
-#[test]
-fn through_followers_they_wait_five() {
-    let results = [4..5, 4..8, 4..16, 0..16].map(|entrances| overload(4, 12, entrances));
-    assert!(results.iter().all(|&(slots, percent)| slots <= 5 && percent >= 90), "{results:?}");
 }

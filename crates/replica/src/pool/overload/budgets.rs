@@ -10,8 +10,6 @@ pub(crate) const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// The pools between them take ordinary transactions up to two blocks' weight: the block that is being
 /// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
 const POOL_BLOCKS: u64 = 2;
-/// However full the blocks, a follower takes one part in this many of a block.
-const FOLLOWER_SHARE: u64 = 32;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
 const CONGESTED_SLOTS: u64 = 2;
 /// A queue that the window has held up for this long is no mere burst. The node then takes only as
@@ -53,15 +51,14 @@ impl Backlog {
 pub(crate) struct LastBlock {
     /// Whether it may have lacked room for a batch.
     pub(crate) is_full: bool,
-    /// The weight of the ordinary transactions that it took from this pool, and that it left there.
+    /// The weight of the ordinary transactions that it took from this pool.
     taken: Units,
-    left: Units,
 }
 
 impl LastBlock {
     /// A block of that `weight`, where producers have that `capacity`. Batches fill it only roughly.
     pub(crate) fn new(weight: Units, capacity: Units, [before, left]: [Units; 2]) -> Self {
-        Self { is_full: 8 * weight.0 >= 7 * capacity.0, taken: before.saturating_sub(left), left }
+        Self { is_full: 8 * weight.0 >= 7 * capacity.0, taken: before.saturating_sub(left) }
     }
 }
 
@@ -92,19 +89,16 @@ pub(crate) struct Measures {
 }
 
 impl Measures {
-    /// This node's part of what the next blocks hold. While they are short of room, it counts on getting
-    /// as much of each as it got of the last. A producer also leaves room for the others' batches, but
-    /// is sure of an equal share.
+    /// This node's part of what the next blocks hold. A producer leaves room for the others' batches, and
+    /// after a full block counts on as much of each as it got of that one. It is sure of an equal share.
+    /// A follower cannot tell a lasting overload from a backlog that is ending, and takes it all.
     fn share_of_blocks(&self) -> u64 {
-        let (block, LastBlock { is_full, taken, left }) = (self.capacity.0, self.last_block);
-        let all = POOL_BLOCKS * block;
-        let paced = |is_short| if is_short { all.min(POOL_BLOCKS * taken.0) } else { all };
-        if self.is_producer {
-            paced(is_full).min(all.saturating_sub(self.others.0)).max(all / self.producers)
-        } else {
-            let is_short = is_full && left > Units::ZERO || self.others.0 >= block + block / 4;
-            paced(is_short).max(block / FOLLOWER_SHARE)
+        let (all, LastBlock { is_full, taken }) = (POOL_BLOCKS * self.capacity.0, self.last_block);
+        if !self.is_producer {
+            return all;
         }
+        let paced = if is_full { POOL_BLOCKS * taken.0 } else { all };
+        paced.min(all.saturating_sub(self.others.0)).max(all / self.producers)
     }
 }
 
