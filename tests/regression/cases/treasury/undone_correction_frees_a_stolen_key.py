@@ -2,8 +2,10 @@
 
 Ada asks for a cash-out. Her key is stolen, and she gets a new one. The treasurer gives Ben her old address by
 mistake, and undoes that as the manual says. The thief then cancels her cash-out, and gets its coins. With
---control he makes no mistake.
+--own-row he gives it to Ada herself. With --control he makes no mistake.
 """
+
+import sys
 
 from harness.addresses import sheet, someone
 from harness.case import CONTROL, verdict
@@ -16,8 +18,9 @@ net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "cash-out", treasury, 50, key=key)
 reference = net.json("treasury", "statement", treasury, "ada")["cash_outs"][0]["reference"]
 net.json("treasury", "rekey", treasury, "ada", someone("ada"))
-for address in () if CONTROL else (stolen, bens):
-    assert net.run("treasury", "correct", treasury, "ben", address).returncode == 0
+member, right = ("ada", someone("ada")) if "--own-row" in sys.argv else ("ben", bens)
+for address in () if CONTROL else (stolen, right):
+    assert net.run("treasury", "correct", treasury, member, address).returncode == 0
 before = net.balance(stolen)
 net.run("treasury", "cash-out", treasury, "--cancel", reference, key=key)
 verdict(net.balance(stolen) > before, "the stolen key got Ada's coins", "it got nothing")
