@@ -45,6 +45,7 @@ Going back is one ceremony, which gives the new history a random id. [The manual
 - **"Any blank disk has a record that says so."** One that has only lost its mark does not, so its card remembered no mark, and came back to life when the next mark was lost too. One of 900 simulated stories
   replaced final blocks that way. Now every card has a mark.
 - **"A producer may fetch any follower's state."** That skipped blocks which only the follower's log had, and no producer could get them afterwards. The old condition guards data and not branches, so it came back.
+- **"A lone producer can restart before it opens a port."** That discarded final blocks which a running follower held, and which 0.5.0 had fetched. Now it listens first.
 - **"Every doubt can go."** A chain of 0.5.0 may already have a lost branch, and a producer that has since got a new disk has no `gone-back`. So such chains keep a few doubts until their first restart.
   A new chain has none.
 - **"A joined producer is ready when its peers answer."** The simulator found one that was ready a block short of the base, in 6 of 1,000 seeds. The base may have no certificate, so nothing had told it to wait.

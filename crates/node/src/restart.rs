@@ -4,17 +4,20 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use marrowgate_disk::{Disk, FsDisk, sync_name};
 use marrowgate_replica::restart::{self, Join, RestartError};
 pub use marrowgate_replica::restart::{Assembled, Card, Choices, SealedFile, assemble};
-use marrowgate_replica::{Config, LAST_RESORT};
+use marrowgate_replica::{Config, Hindrance, LAST_RESORT, View, follower_wait_ms};
 use marrowgate_types::{Height, Lineage, Timeline};
+use tokio::sync::watch;
 
 use crate::backup::{check_user, continuous, guard_index, restore_locked};
 use crate::home::at;
 use crate::{BackupError, Home, HomeError, Marks, now, raise_open_file_limit};
 
+const LISTENING_POLL: Duration = Duration::from_millis(50);
 /// Enough for the handovers of 10,000 changes among 60 producers, twice.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
@@ -81,7 +84,9 @@ impl<'a> Stopped<'a> {
         home.prepare_start()?;
         let mut config = home.replica_config(&settings)?;
         config.marks = home.mark_places(marks, &config.genesis, config.key.address())?;
-        let place = settings.backup.to.map(|to| continuous::destination(home, &to)).transpose()?;
+        // A place that cannot be used fails again, and is reported, where it is read.
+        let resolve = |to: PathBuf| continuous::destination(home, &to).unwrap_or(to);
+        let place = settings.backup.to.map(resolve);
         Ok(Self { home, config, disk: home.open_disk()?, place })
     }
 
@@ -203,8 +208,39 @@ pub fn join(
     node.join(lineage)
 }
 
+/// Ends once a producer that cannot vote has given its followers the time to dial, and none is ahead of it.
+pub(crate) async fn listen_to_followers(views: watch::Receiver<Arc<View>>) {
+    let least = Duration::from_millis(follower_wait_ms(&views.borrow().epoch().params));
+    let (mut since, mut has_said) = (Instant::now(), false);
+    while since.elapsed() < least {
+        tokio::time::sleep(LISTENING_POLL).await;
+        let view = views.borrow().clone();
+        // A follower has given back the block that it lacked.
+        if view.ready {
+            return std::future::pending().await;
+        }
+        if view.peers.iter().any(|it| it.confirmed > view.confirmed.block.height)
+            || matches!(view.hindrance, Some(Hindrance::LaterBlock { .. }))
+        {
+            since = Instant::now();
+            if !std::mem::replace(&mut has_said, true) {
+                tracing::warn!(
+                    "a follower has later blocks, so --trust-disk waits until they are here. To give them \
+                     up, use `marrowgate chain restart card` and `assemble --may-lose-blocks`"
+                );
+            }
+        }
+    }
+}
+
 /// Does all three steps for a lone producer, unless its disk is sound. The caller holds the lock.
-pub(crate) fn restart_alone(home: &Home, marks: &Marks) -> Result<(), CannotRestart> {
+///
+/// Until the node `has_listened` to its followers, this only says whether a restart is due.
+pub(crate) fn restart_alone(
+    home: &Home,
+    marks: &Marks,
+    has_listened: bool,
+) -> Result<bool, CannotRestart> {
     let mut node = Stopped::open(home, marks)?;
     let card = node.card()?;
     let (held, voters) = (&card.holdings, card.check(&node.config)?.latest().clone());
@@ -223,9 +259,17 @@ pub(crate) fn restart_alone(home: &Home, marks: &Marks) -> Result<(), CannotRest
     let is_whole =
         held.known_final_height <= held.block.height && held.lineage == node.config.lineage;
     if is_whole && held.lock.is_some_and(|lock| lock <= held.block.round) {
-        return Ok(());
+        return Ok(false);
     }
     node.check_backup(&card).map_err(CannotRestart::BehindBackup)?;
+    // It cannot run, and so cannot listen, until its home is on the timeline of its data.
+    if held.lineage != node.config.lineage {
+        node.join(held.lineage.clone())?;
+        return Ok(true);
+    }
+    if !has_listened {
+        return Ok(true);
+    }
     refuse_if(
         held.block.height == Height::ZERO,
         "this data has no block, so it does not show who the producers are. --trust-disk does not begin a chain again",
@@ -251,5 +295,5 @@ pub(crate) fn restart_alone(home: &Home, marks: &Marks) -> Result<(), CannotRest
         restart.base.hash,
         restart.next.hash(),
     );
-    Ok(())
+    Ok(false)
 }

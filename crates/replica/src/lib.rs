@@ -65,6 +65,7 @@ pub use marrowgate_store::{
     BlockLog, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary, create_producer, trust,
 };
 pub use marrowgate_types::{Allowance, Peer};
+pub use overlay::follower_wait_ms;
 pub use pool::inbox::{Pool, has_unreadable_inbox};
 pub use pool::{Door, Passage, Shortage, Verifier};
 pub use replica::Replica;

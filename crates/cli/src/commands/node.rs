@@ -3,10 +3,11 @@
 mod log;
 
 use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use marrowgate_node::{CrashPoint, Home, LAST_RESORT, Marks, Options};
+use marrowgate_node::{CrashPoint, Home, LAST_RESORT, Marks, NodeError, Options};
 use tracing_subscriber::EnvFilter;
 
 use crate::Global;
@@ -32,6 +33,8 @@ pub(crate) struct Args {
     // for it. See `journal/timelines.md`.
     #[arg(long)]
     trust_disk: bool,
+    #[arg(long, hide = true, requires = "trust_disk")]
+    has_listened: bool,
     /// Let a follower that reaches no producer show what its disk has, as stale
     // It is off because that disk may be an old one. `Config::serves_stale` says when to turn it on.
     #[arg(long)]
@@ -79,7 +82,14 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let home = Home::new(args.home);
     crate::memory::suit_to_node(home.chain_data())?;
     let Args {
-        trust_disk, serve_stale, ignore_followers, marks, stop_with_stdin, crash_at, ..
+        trust_disk,
+        has_listened,
+        serve_stale,
+        ignore_followers,
+        marks,
+        stop_with_stdin,
+        crash_at,
+        ..
     } = args;
     if ignore_followers {
         tracing::error!(
@@ -89,11 +99,29 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         std::process::exit(NEEDS_OPERATOR);
     }
     let (marks, finish_log) = (marks.unwrap_or_default(), Some(log::finish as fn()));
-    let options = Options { trust_disk, serve_stale, marks, stop_with_stdin, crash_at, finish_log };
+    let options = Options {
+        trust_disk,
+        has_listened,
+        serve_stale,
+        marks,
+        stop_with_stdin,
+        crash_at,
+        finish_log,
+    };
     let Err(error) = marrowgate_node::run(&home, options) else {
         log::finish();
         return Ok(());
     };
+    if matches!(error, NodeError::HasListened) {
+        // Only a new process frees the home from this one's threads. It keeps the id, for a supervisor.
+        tracing::info!("{error}");
+        log::finish();
+        let mut again = std::process::Command::new("/proc/self/exe");
+        let mut words = std::env::args_os();
+        again.arg0(words.next().unwrap_or_default()).args(words);
+        let failure = again.args((!has_listened).then_some("--has-listened")).exec();
+        return Err(failure).context("cannot start this program again");
+    }
     let status = if error.needs_operator() { NEEDS_OPERATOR } else { FAILED };
     tracing::error!("stopping: {:#}", anyhow::Error::new(error));
     log::finish();

@@ -90,6 +90,8 @@ const NOT_HANDED_OVER: &str =
 pub struct Options {
     /// Restart the chain from this disk, if this is its lone producer and cannot vote otherwise.
     pub trust_disk: bool,
+    /// With that, whether the last run has ended with [`NodeError::HasListened`].
+    pub has_listened: bool,
     /// As a follower that reaches no producer, show what the disk has.
     pub serve_stale: bool,
     /// Where a producer marks its votes.
@@ -122,6 +124,9 @@ pub enum NodeError {
     Backup(crate::BackupError),
     #[error(transparent)]
     Restart(#[from] Box<crate::restart::CannotRestart>),
+    /// The caller is to begin a new process, with [`Options::has_listened`].
+    #[error("no follower has shown a later block, so the chain can be restarted")]
+    HasListened,
     #[error("only a node of a devnet can be told to crash")]
     NotADevnet,
     #[error("the HTTP API has failed")]
@@ -143,7 +148,7 @@ impl NodeError {
             ),
             Self::Home(home) => !matches!(home, HomeError::Io { .. } | HomeError::InUse(_)),
             Self::NoSeeds | Self::Backup(_) | Self::Restart(_) | Self::NotADevnet => true,
-            Self::Listen { .. } | Self::Api(_) | Self::System(_) => false,
+            Self::HasListened | Self::Listen { .. } | Self::Api(_) | Self::System(_) => false,
         }
     }
 }
@@ -160,8 +165,10 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
         // Nothing on this thread waits for the disk, which would hold up the stop.
         let opened = spawn_blocking(move || start::open(&opening, &given));
         let life = async {
-            let (config, settings, replica) = opened.await.map_err(io::Error::from)??;
-            serve(Parts { home, options, config, settings }, replica, stop.clone()).await
+            let (config, settings, replica, is_restart_due) =
+                opened.await.map_err(io::Error::from)??;
+            serve(Parts { home, options, config, settings, is_restart_due }, replica, stop.clone())
+                .await
         };
         let overdue = async {
             stop.cancelled().await;
@@ -203,6 +210,7 @@ struct Parts<'a> {
     options: Options,
     config: Config,
     settings: Settings,
+    is_restart_due: bool,
 }
 
 async fn serve(
@@ -241,6 +249,7 @@ async fn serve(
     tokio::spawn(driver.transport.clone().maintain_mesh(seeds, home.addresses_file()));
     drop(view);
     tokio::spawn(room::watch(home.data()));
+    let listened = crate::restart::listen_to_followers(driver.views.subscribe());
     let (halt, mut halted) = oneshot::channel();
     std::thread::Builder::new().name("replica".into()).spawn(|| halt.send(driver.run()))?;
 
@@ -264,6 +273,7 @@ async fn serve(
     tokio::select! {
         biased;
         Ok(halt) = &mut halted => return Err(NodeError::Halt(halt)),
+        () = listened, if parts.is_restart_due => return Err(NodeError::HasListened),
         served = api => served.map_err(io::Error::from)?.map_err(|e| NodeError::Api(e.into()))?,
         () = overdue => {}
     }

@@ -15,13 +15,13 @@ use crate::home::keep_marks_synced;
 use crate::restart::restart_alone;
 use crate::{DEVNET_NAME, Endpoint, Home, HomeError, Settings};
 
+/// It also says whether a lone producer is to restart its chain, once it has listened to its followers.
 pub(super) fn open(
     home: &Home,
     options: &Options,
-) -> Result<(Config, Settings, Replica), NodeError> {
-    if options.trust_disk {
-        restart_alone(home, &options.marks).map_err(Box::new)?;
-    }
+) -> Result<(Config, Settings, Replica, bool), NodeError> {
+    let is_restart_due = options.trust_disk
+        && restart_alone(home, &options.marks, options.has_listened).map_err(Box::new)?;
     let (config, settings) = configure(home, options)?;
     let replica = Replica::open(config.clone(), home.open_disk()?, clocks());
     let replica = replica.map_err(NodeError::Halt)?;
@@ -38,7 +38,7 @@ pub(super) fn open(
             checked => checked?,
         }
     }
-    Ok((config, settings, replica))
+    Ok((config, settings, replica, is_restart_due))
 }
 
 fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeError> {

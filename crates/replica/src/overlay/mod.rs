@@ -143,3 +143,9 @@ impl Position<'_> {
         heard.count() + 1 > self.producers / 2
     }
 }
+
+/// How long a producer that has just started waits for its followers: until it knows that no blocks are
+/// made, and for two of their turns to dial.
+pub fn follower_wait_ms(params: &Params) -> u64 {
+    (4 + 2 * u64::from(search::LONGEST_PAUSE_BEATS)) * crate::limits::heartbeat_ms(params)
+}
