@@ -52,7 +52,7 @@ fn a_lone_producer_on_a_copy_waits_for_its_operator_and_then_goes_on() {
         assert_eq!(network.heights(0), before);
         node.kill().unwrap();
         node.start_trusting_disk().unwrap();
-        let timeline = until("its status", || node.status()).timeline;
+        let timeline = until("its status", || node.status().filter(|it| it.ready)).timeline;
         until_logged(node, &format!("has begun timeline {timeline}"));
         network.pay_through(0, Wait::FINAL);
         assert!(block_on(network.client(0).block(before.0)).unwrap().time <= killed);
