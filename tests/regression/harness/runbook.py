@@ -85,6 +85,9 @@ def restart(
 
 def follow(net: Net, i: int, producer: int = 0) -> None:
     """Has a node join the timeline of a running `producer`, which a lone one begins by --trust-disk."""
+    # It stays on its old timeline while it listens to its followers.
+    if "--trust-disk" in str(net.nodes[producer].args):
+        until(lambda: not net.alive(producer) or net.metrics(producer).get("voting"), 60)
     hash = until(lambda: net.get("/v1/status", producer).get("timeline"), 60)
     if hash != "first":
         (net.dir / hash).write_bytes((net.home(producer) / "timeline").read_bytes())
