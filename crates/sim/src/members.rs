@@ -49,11 +49,15 @@ pub(crate) fn founding(cluster: &Cluster) -> Vec<Act> {
 }
 
 pub(crate) fn draw(chain: ChainId, cluster: &mut Cluster) -> Act {
+    let worker = cluster.audit.final_state().account(Setup::worker(0));
+    let is_locked = worker.expect("memory does not fail").locked_by.is_some();
     let random = &mut cluster.random;
     let (number, salt) = (pick(random, &[1, 1, 2]), random.random());
     let signer = address("device", pick(random, &[0, 0, 0, 1, 2]));
     let other = address("device", random.random_range(0..DEVICES));
-    let action = match random.random_range(0..20) {
+    // The allowance covers no long call, so a sponsored call waits only if it meets a lock, which is rare.
+    let kinds = if is_locked && random.random() { 12..16 } else { 0..20 };
+    let action = match random.random_range(kinds) {
         0..=3 => {
             let (inviter, link) = (key("inviter", 0), address("link", 0));
             let invitation = inviter.sign(&invitation(chain, account(number), link));
