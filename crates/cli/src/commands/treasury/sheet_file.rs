@@ -249,7 +249,7 @@ mod tests {
             total_shares: Some(30),
             present: Arc::default(),
         };
-        let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B --skip-rows=4,9-11 --members=2 --total-shares=30";
+        let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B --skip-rows='4,9-11' --members=2 --total-shares=30";
         assert_eq!(sheet.arguments(), words);
     }
 }
