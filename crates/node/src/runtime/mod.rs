@@ -273,7 +273,10 @@ async fn serve(
     tokio::select! {
         biased;
         Ok(halt) = &mut halted => return Err(NodeError::Halt(halt)),
-        () = listened, if parts.is_restart_due => return Err(NodeError::HasListened),
+        // An operator who stops the node may have thought better of the restart.
+        () = listened, if parts.is_restart_due => if !stop.is_cancelled() {
+            return Err(NodeError::HasListened);
+        },
         served = api => served.map_err(io::Error::from)?.map_err(|e| NodeError::Api(e.into()))?,
         () = overdue => {}
     }
