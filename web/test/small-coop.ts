@@ -8,6 +8,9 @@ import { Invitation, Key } from "../client/index.ts";
 import type { Devnet } from "./devnet.ts";
 
 export class SmallCoop {
+  /** The last invitation. A treasury takes one at a time. */
+  #inviting: Promise<unknown> = Promise.resolve();
+
   constructor(
     readonly net: Devnet,
     readonly fund: string,
@@ -30,7 +33,10 @@ export class SmallCoop {
 
   /** Also gives the member 100 coins. */
   async invite(id: string, ...options: string[]): Promise<{ link: string; account: string }> {
-    const { links } = await this.run("invite", id, "--url", "https://coop.example", ...options);
+    const send = () => this.run("invite", id, "--url", "https://coop.example", ...options);
+    const sent = this.#inviting.then(send, send);
+    this.#inviting = sent;
+    const { links } = await sent;
     const [{ link }] = links as unknown as [{ link: string }];
     const { account } = new Invitation(link);
     await this.net.run("transfer", account, "100");

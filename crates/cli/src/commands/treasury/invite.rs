@@ -108,7 +108,7 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
                 expires,
                 delay_ms,
             };
-            let mut batch = board.invite(order, members).await?;
+            let mut batch = board.propose(order).await?;
             batch.add("batch", key.address().to_string());
             batches.push(batch.json.clone());
             notes.append(batch);

@@ -3,7 +3,6 @@
 //! The ledger counts these approvals, and not the treasury's contracts. To officers they are proposals
 //! like any other, which `proposals`, `approve` and `revoke` also handle.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -96,44 +95,6 @@ impl<'a> Board<'a> {
         self.say(&motion, Some(self.basis(&agenda, &motion).await?)).await
     }
 
-    /// Proposes a batch of invitations. A treasury's invitations take turns, so it signs again if others, for
-    /// other members only, have come first.
-    pub(super) async fn invite(
-        &self,
-        order: Order,
-        members: &[(u32, u32)],
-    ) -> anyhow::Result<Notes> {
-        let is_apart =
-            |&(first, last): &(u32, u32)| members.iter().all(|it| last < it.0 || it.1 < first);
-        let mut known = self.invitations().await?;
-        loop {
-            let error = match self.propose(order.clone()).await {
-                Err(error) if error.is::<Overtaken>() => error,
-                ended => return ended,
-            };
-            let all = self.invitations().await?;
-            let mut new = all.iter().filter(|(inviter, _)| !known.contains_key(inviter)).peekable();
-            if new.peek().is_none() || !new.flat_map(|(_, ranges)| ranges).all(is_apart) {
-                return Err(error);
-            }
-            known = all;
-        }
-    }
-
-    /// The accounts of each batch that is proposed or approved, by its key.
-    async fn invitations(&self) -> anyhow::Result<BTreeMap<Address, Vec<(u32, u32)>>> {
-        let mut all = BTreeMap::new();
-        // Read first, so that a batch which is approved meanwhile is not missed.
-        for open in Agenda::read(&self.books).await?.pending() {
-            if let Order::Invite { inviter, members, .. } = &open.motion.order {
-                all.insert(*inviter, members.clone());
-            }
-        }
-        let approved = self.books.client.invitations(self.register).await?;
-        all.extend(approved.into_iter().map(|it| (it.inviter, it.members)));
-        Ok(all)
-    }
-
     /// Ends any replacement of keys that is still on its way to the chain, and would need no other
     /// officer, by repeating `order`, which has been carried out.
     pub(super) async fn overtake(&self, order: Order) -> anyhow::Result<()> {
@@ -213,21 +174,8 @@ impl<'a> Board<'a> {
     }
 }
 
-/// The failure of an approval whose basis no longer held.
-#[derive(Debug)]
-struct Overtaken(String);
-
-impl std::fmt::Display for Overtaken {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(out, "it failed: {}", self.0)
-    }
-}
-
 fn count_of(sent: &TransactionInfo) -> anyhow::Result<MotionCount> {
     if let Some(failure) = &sent.failure {
-        if failure.code == "overtaken" {
-            bail!(Overtaken(failure.to_string()));
-        }
         bail!("it failed: {failure}");
     }
     sent.motion.clone().context("the node did not say what came of it")
