@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
+use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase, Rules};
 
 use super::{Around, Syncer};
 use crate::past::{GONE_BACK, Past};
@@ -91,7 +91,8 @@ impl Syncer {
     /// is enough to wait, but only a proof stops the node.
     ///
     /// Where its blocks may be of a [lost branch](crate::past), somebody must show that they are not. Only a
-    /// producer that has joined a restart does without that in the end, since a majority may need it.
+    /// producer does without that in the end, since a majority may need it: one that has joined a restart,
+    /// or whose last block is of 0.1.0, which deleted blocks and left no seal of them.
     pub(super) fn vet_offer(
         &mut self,
         around: &mut Around<'_>,
@@ -116,12 +117,14 @@ impl Syncer {
             return;
         }
         self.conflict.reminder_ms = None;
+        let may_do_without = !around.io.committee.timeline().is_first()
+            || around.chain.finalized().state.rules() == Rules::FIRST;
         let reason = match around.past {
             _ if is_disputed => {
                 "a peer says that its chain does not go on from it, and none shows that it does"
             }
             Past::GoneBack => GONE_BACK,
-            _ if around.io.is_producer() && !around.io.committee.timeline().is_first() => {
+            _ if around.io.is_producer() && may_do_without => {
                 return self.aim_at(around, target);
             }
             _ => {
