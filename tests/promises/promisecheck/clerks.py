@@ -123,7 +123,10 @@ class Clerks:
         first, second = (self.commands.sheet(f"clerk{n}", rng.sample(members, MEMBERS)) for n in range(2))
         rekey = "rekey", self.fund, *(word for member in rekeyed for word in (member.id, member.address))
         await self.insist(*rekey, key=self.keys[0])
+        await self.look()
         await self.crash_and_repeat(*rekey)
+        by_id = {member.id: member for member in rekeyed}
+        self.client.add(rec.Imported([by_id.get(member.id, member) for member in self.members]))
         load = "import", "--yes", self.fund
         counts = *totals(it.shares for it in members), "--leaving", "10"
         await self.insist(*load, first, *counts, key=self.keys[0])

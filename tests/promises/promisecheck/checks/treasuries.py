@@ -110,8 +110,9 @@ def imports_make_the_register_equal_the_sheet(model: Model) -> Evidence:
     register = register_of([])
     for entry in model.record.entries:
         if isinstance(entry, rec.Imported):
-            model.reached["imports"] += bool(register.members)
-            register = register_of(entry.members)
+            before, register = register.members, register_of(entry.members)
+            # A rekey keeps the ids, and does not count as an import.
+            model.reached["imports"] += bool(before) and before.keys() != register.members.keys()
         elif isinstance(entry, rec.Planned):
             rows, exact = printed_rows(model, entry.csv), exact_rows(register, entry.amount)
             if rows != exact:
