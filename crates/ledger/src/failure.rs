@@ -144,7 +144,7 @@ pub enum BadCall {
     Reentry { contract: Address },
     #[error(
         "a call that calls other contracts must end within its first {first_run} units, theirs \
-         included: do less at once"
+         included, and so must one that checks a secret vote, apart from the check: do less at once"
     )]
     TooLong { first_run: Units },
     #[error(
@@ -391,4 +391,5 @@ pub enum Limit {
     Snapshots,
     CallInputBytes,
     CallDepth,
+    SumFuel,
 }

@@ -44,6 +44,8 @@ mod raw {
         fn call(to: *const u8, method: *const u8, method_len: usize, input: *const u8, input_len: usize, value: *const u128, out: *mut u8, cap: usize) -> usize;
         fn view(to: *const u8, method: *const u8, method_len: usize, input: *const u8, input_len: usize, out: *mut u8, cap: usize) -> usize;
         fn transfer(to: *const u8, amount: *const u128);
+        fn vote_check(terms: *const u8, vote: *const u8, len: usize) -> u32;
+        fn ristretto_sum(terms: *const u8, count: usize, out: *mut u8) -> i32;
     }
     #[cfg(target_arch = "wasm32")]
     imports! {
@@ -155,6 +157,16 @@ pub(crate) fn invoke(
 /// WebAssembly is little-endian, so an amount in memory is already in the host's form.
 pub(crate) fn transfer(to: &[u8; 32], amount: u128) {
     unsafe { raw::transfer(to.as_ptr(), &amount) }
+}
+
+pub(crate) fn vote_check(terms: &[u8; 66], vote: &[u8]) -> bool {
+    unsafe { raw::vote_check(terms.as_ptr(), vote.as_ptr(), vote.len()) != 0 }
+}
+
+pub(crate) fn ristretto_sum(terms: &[[[u8; 32]; 2]]) -> Option<[u8; 32]> {
+    let mut out = [0; 32];
+    (unsafe { raw::ristretto_sum(terms.as_ptr().cast(), terms.len(), out.as_mut_ptr()) } == 0)
+        .then_some(out)
 }
 
 /// The functions that need no chain.

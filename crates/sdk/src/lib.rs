@@ -62,7 +62,9 @@ pub use chain::{
 pub use marrowgate_sdk_macros::{collection, contract, data};
 #[cfg(not(target_arch = "wasm32"))]
 pub use marrowgate_types::{Address, Amount};
-pub use math::{ed25519_verify, hash, hash_of, mul_div, sha256};
+pub use math::{
+    VoteTerms, ed25519_verify, hash, hash_of, mul_div, ristretto_sum, sha256, vote_check,
+};
 #[cfg(target_arch = "wasm32")]
 pub use money::{Address, Amount};
 

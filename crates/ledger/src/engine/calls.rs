@@ -108,7 +108,7 @@ impl Block {
             Ok(_) => return self.fail_at_once(call, progress, Cause::OutOfUnits { max_units }),
             Err(cause) => return self.fail_at_once(call, progress, cause),
         };
-        let nested = if execution.calls_others() {
+        let nested = if execution.needs_nest() {
             let Self { world, code, effort, ledger, .. } = self;
             let mut nest = Nest::new((world, ledger.modules()), (code, effort), request, max_units);
             let earlier_time = |world: &mut World, callers: &[Address], callee| {

@@ -361,7 +361,7 @@ impl State {
         }
         execution.host.stores.meter();
         let (mut left, mut ended) = (self.params().first_run_units().to_fuel(), None);
-        if execution.calls_others() {
+        if execution.needs_nest() {
             let (code, effort) = (&mut HeldCode::default(), &mut Effort::new(&world, 0));
             let mut nest = Nest::new((&mut world, modules), (code, effort), request, max_units);
             nest.is_tried = true;

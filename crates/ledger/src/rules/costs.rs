@@ -2,7 +2,8 @@
 //!
 //! One fuel stands for about 1 ns of a node's work, later hashing and folding included. Prices
 //! belong to a version of the rules, since they decide fees and state roots. A price depends on the
-//! operation's arguments and on what the call pinned, and every operation fits an empty least step.
+//! operation's arguments and on what the call pinned, and every operation fits an empty least step,
+//! or else works only in a first run.
 
 use marrowgate_types::Fuel;
 pub use marrowgate_types::NONCE_WORD_UNITS;
@@ -40,6 +41,35 @@ impl Price {
     }
 }
 
+/// The price of a host call that works on points of a curve.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PointsPrice {
+    /// For each call.
+    pub base: Fuel,
+    /// For each point.
+    pub per_point: Fuel,
+}
+
+impl PointsPrice {
+    /// The whole price of a call with so many points.
+    pub const fn of(self, points: usize) -> Fuel {
+        Fuel(self.base.0 + self.per_point.0 * points as u64)
+    }
+}
+
+/// The price of `ristretto_sum`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SumPrice {
+    /// All of it, if every factor is 1.
+    pub points: PointsPrice,
+    /// Once, if any is not.
+    pub any_factors: Fuel,
+    /// For each other factor of up to 64 bits.
+    pub short: Fuel,
+    /// For each larger one.
+    pub long: Fuel,
+}
+
 /// The prices of one version of the rules. A call pays those that it pinned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Prices {
@@ -66,6 +96,12 @@ pub struct Prices {
     pub sha256: Price,
     /// `ed25519_verify`.
     pub ed25519: Price,
+    /// `vote_check`.
+    pub vote_check: PointsPrice,
+    /// How much of a call's `vote_check`s comes on top of its first run.
+    pub room_for_checks: Fuel,
+    /// `ristretto_sum`.
+    pub ristretto_sum: SumPrice,
     /// `call` and `view`, beside all that the other contract uses.
     pub call: Price,
     /// What each branch beyond [`FREE_BRANCHES`] adds to a read.
@@ -88,6 +124,14 @@ pub(super) const FIRST: Prices = Prices {
     hash: Price::new(80, 16),
     sha256: Price::new(150, 48),
     ed25519: Price::new(50_000, 32),
+    vote_check: PointsPrice { base: Fuel(40_000), per_point: Fuel(14_000) },
+    room_for_checks: Fuel(5_000_000),
+    ristretto_sum: SumPrice {
+        points: PointsPrice { base: Fuel(7_000), per_point: Fuel(7_000) },
+        any_factors: Fuel(28_000),
+        short: Fuel(2_000),
+        long: Fuel(6_000),
+    },
     call: Price::new(2_000, 2),
     read_per_branch: Fuel(100),
     write_per_branch: Fuel(200),

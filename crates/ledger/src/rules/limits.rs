@@ -18,6 +18,7 @@ pub(crate) struct Limits {
     snapshots: usize,
     call_input_bytes: usize,
     call_depth: usize,
+    sum_fuel: usize,
 }
 
 pub(super) const FIRST: Limits = Limits {
@@ -33,6 +34,8 @@ pub(super) const FIRST: Limits = Limits {
     snapshots: 16,
     call_input_bytes: marrowgate_types::MAX_INPUT_BYTES,
     call_depth: 8,
+    // With the price of reaching the host, it fits a least step.
+    sum_fuel: 124_000,
 };
 
 impl Limits {
@@ -50,6 +53,7 @@ impl Limits {
             Limit::Snapshots => self.snapshots,
             Limit::CallInputBytes => self.call_input_bytes,
             Limit::CallDepth => self.call_depth,
+            Limit::SumFuel => self.sum_fuel,
         }
     }
 
@@ -80,6 +84,7 @@ impl fmt::Display for Limit {
             Self::Snapshots => "snapshots opened by a call",
             Self::CallInputBytes => "bytes of input to another contract",
             Self::CallDepth => "contracts that wait for each other in a call",
+            Self::SumFuel => "fuel for one sum of points",
         };
         write!(f, "at most {} {what}", self.most())
     }

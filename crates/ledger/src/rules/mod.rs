@@ -150,8 +150,14 @@ const FIFTH: Rulebook = Rulebook {
     ..FOURTH
 };
 
-const SIXTH: Rulebook =
-    Rulebook { rules: Rules::SIXTH, calls: calls::SIXTH, has_conditions: true, ..FIFTH };
+const SIXTH: Rulebook = Rulebook {
+    rules: Rules::SIXTH,
+    calls: calls::SIXTH,
+    // Up to `ristretto_sum`.
+    imports: 28,
+    has_conditions: true,
+    ..FIFTH
+};
 
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]

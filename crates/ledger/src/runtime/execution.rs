@@ -15,7 +15,7 @@ use crate::rules::Rulebook;
 use crate::rules::memory::MIB;
 use crate::runtime::effort::Effort;
 use crate::runtime::events::MoreEvents;
-use crate::runtime::host::{Context, Effects, Host, Origin, Outlook, Role, calls_others};
+use crate::runtime::host::{Context, Effects, Host, Origin, Outlook, Role, needs_nest};
 use crate::runtime::nest::Exchange;
 use crate::runtime::stores::Stores;
 use crate::world::World;
@@ -214,8 +214,8 @@ impl Execution {
     }
 
     /// Whether its first run must be that of a [`Nest`](super::nest::Nest).
-    pub(crate) fn calls_others(&self) -> bool {
-        calls_others(self.machine.module())
+    pub(crate) fn needs_nest(&self) -> bool {
+        needs_nest(self.machine.module())
     }
 
     pub(crate) fn start_profile(&mut self) {
@@ -318,7 +318,7 @@ impl Execution {
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
             Outcome::OutOfFuel
                 if offer < prepaid
-                    || matches!(self.host.exchange, Some(Exchange::Asked(_)))
+                    || self.host.exchange.as_ref().is_some_and(Exchange::is_open)
                     || self.host.is_winded()
                     || self.is_out_of_pages() =>
             {

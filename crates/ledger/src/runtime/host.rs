@@ -35,7 +35,7 @@ const MAX_PRINTS: usize = 200;
 /// The SDK can name stores up to 256.
 const FIRST_OPENED_STORE: u32 = 257;
 /// The result -1.
-const ABSENT: u32 = u32::MAX;
+pub(super) const ABSENT: u32 = u32::MAX;
 
 /// What is pinned when a call starts. Its encoding is what `context` writes.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -107,7 +107,7 @@ pub(crate) struct Host {
     pub(crate) role: Role,
     /// What it may pay, beside what `effects` says that it has paid.
     pub(crate) funds: Amount,
-    /// Whether it is in a first run, in which it may call other contracts.
+    /// Whether it is in a first run, in which it may call other contracts and check votes.
     pub(crate) may_call: bool,
     /// The units of a first run, which a call that asks too late is told.
     pub(crate) first_run: Units,
@@ -171,12 +171,14 @@ imports! {
     sha256(3) -> false,
     ed25519_verify(4) -> true,
     debug(2) -> false,
+    vote_check(3) -> true,
+    ristretto_sum(3) -> true,
 }
 
-/// Whether a module can call other contracts.
-pub(crate) fn calls_others(module: &Module) -> bool {
+/// Whether a module imports a function that works only in a first run.
+pub(crate) fn needs_nest(module: &Module) -> bool {
     let mut imports = IMPORTS.iter().enumerate();
-    imports.any(|(index, it)| matches!(it.name, "call" | "view") && module.imports(index))
+    imports.any(|(at, it)| matches!(it.name, "call" | "view" | "vote_check") && module.imports(at))
 }
 
 impl marrowgate_vm::Host for Host {
@@ -233,6 +235,11 @@ impl Host {
     pub(crate) fn is_winded(&self) -> bool {
         self.stores.far_loads > self.most_far_loads
             || self.footprint.as_ref().is_some_and(Footprint::is_full)
+    }
+
+    /// The failure of a call that asks, after its first run, for what works only in that.
+    pub(super) fn too_long(&self) -> Cause {
+        Cause::CannotCall(BadCall::TooLong { first_run: self.first_run })
     }
 
     pub(crate) fn prices(&self) -> &'static Prices {
@@ -574,7 +581,7 @@ impl Host {
             return Ok(output.len() as u32);
         }
         if !self.may_call {
-            return Err(Cause::CannotCall(BadCall::TooLong { first_run: self.first_run }).into());
+            return Err(self.too_long().into());
         }
         if method_len as usize > MAX_METHOD_BYTES {
             return Err(Cause::NoSuchMethod.into());

@@ -4,6 +4,7 @@
 
 mod answer;
 pub mod collections;
+mod curve;
 pub(crate) mod effort;
 pub(crate) mod events;
 pub(crate) mod execution;

@@ -5,6 +5,9 @@
 //! of it is ever frozen, and whether it fits depends on its fuel alone. What the callees do is only
 //! *staged* here. It lands with the outermost call, and any failure ends them all. What is staged
 //! beneath a view is undone when that view ends.
+//!
+//! The check of a secret vote fits no step either. A contract pauses at that too, and its first run is then
+//! lengthened by the check's price. Like one that has called another, it fails rather than freezes.
 
 use std::collections::BTreeMap;
 
@@ -35,10 +38,19 @@ pub(crate) struct Invocation {
     pub(crate) is_view: bool,
 }
 
-/// Where a contract stands with its `call`.
+/// Where a contract stands with its `call` or its `vote_check`.
 pub(crate) enum Exchange {
     Asked(Invocation),
     Answered { output: Vec<u8>, fuel: Fuel },
+    WantsRoom(Fuel),
+    HasRoom,
+}
+
+impl Exchange {
+    /// Whether the contract has paused for the nest, and not for lack of fuel.
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self, Self::Asked(_) | Self::WantsRoom(_))
+    }
 }
 
 /// What one contract paid between two of its calls.
@@ -156,9 +168,17 @@ impl<'a> Nest<'a> {
     }
 
     /// Runs one contract, and all that it calls, within `offer`.
-    fn run(&mut self, execution: &mut Execution, offer: Offer, for_size: Fuel) -> Result<Nested> {
+    fn run(
+        &mut self,
+        execution: &mut Execution,
+        mut offer: Offer,
+        for_size: Fuel,
+    ) -> Result<Nested> {
         execution.host.may_call = true;
         let mut has_called = !self.callers.is_empty();
+        // A callee's fuel must fit what its caller has left.
+        let mut room =
+            if has_called { Fuel::ZERO } else { execution.host.prices().room_for_checks };
         loop {
             let left = offer.fuel.saturating_sub(execution.fuel_used());
             let ending = execution.run_in_block(left, self.max_units, self.effort)?;
@@ -166,16 +186,22 @@ impl<'a> Nest<'a> {
             let used = execution.fuel_used();
             let invocation = match (ending, execution.host.exchange.take()) {
                 (_, Some(Exchange::Asked(invocation))) => invocation,
+                (_, Some(Exchange::WantsRoom(fuel))) => {
+                    offer.fuel += fuel.min(room);
+                    (room, has_called) = (room.saturating_sub(fuel), true);
+                    execution.host.exchange = Some(Exchange::HasRoom);
+                    continue;
+                }
                 // It could not pay for its callee.
                 (ending, Some(Exchange::Answered { fuel, .. })) => {
                     let ending = ending.unwrap_or_else(|| Err(self.out_of_fuel(offer).into()));
                     return Ok(Nested::Ended(ending, used + fuel));
                 }
-                (Some(ending), None) => return Ok(Nested::Ended(ending, used)),
-                (None, None) if has_called => {
+                (Some(ending), _) => return Ok(Nested::Ended(ending, used)),
+                (None, _) if has_called => {
                     return Ok(Nested::Ended(Err(self.out_of_fuel(offer).into()), used));
                 }
-                (None, None) => return Ok(Nested::Long),
+                (None, _) => return Ok(Nested::Long),
             };
             has_called = true;
             let left = self.left_for_callee(execution, offer);

@@ -34,6 +34,8 @@ fn the_published_costs_are_those_in_the_code() {
     let rows = rows.map(|(name, Price { base, per_16_bytes })| {
         format!("| {name} | {base} | {per_16_bytes} |")
     });
+    let (check, SumPrice { points, any_factors, short, long }) =
+        (CURRENT.vote_check, CURRENT.ristretto_sum);
     let facts = [
         format!("**{FUEL_PER_UNIT} fuel make one unit**"),
         format!("| 1 unit for each {BYTES_PER_UNIT} bytes"),
@@ -42,6 +44,10 @@ fn the_published_costs_are_those_in_the_code() {
             CURRENT.read_per_branch, CURRENT.write_per_branch
         ),
         format!("| {NONCE_WORD_UNITS} units |"),
+        format!("| `vote_check` | {} | {} |", check.base, check.per_point),
+        format!("| `ristretto_sum` | {} | {} | {any_factors} if", points.base, points.per_point),
+        format!("{short} for each such of up to 64 bits and {long} for a larger one"),
+        format!("up to {} units of a call's checks", CURRENT.room_for_checks.to_units()),
     ];
     for line in rows.iter().chain(&facts) {
         assert!(page.contains(line), "docs/reference/costs.md lacks: {line}");
@@ -54,9 +60,14 @@ fn the_published_limits_are_those_in_the_code() {
     let page = page("host-interface.md").replace(',', "");
     let bytes =
         [KeyBytes, ValueBytes, OutputBytes, ViewOutputBytes, HashBytes, CallInputBytes, CallDepth];
-    for limit in
-        bytes.into_iter().chain([EventNameBytes, EventBytes, AllEventBytes, Iterators, Snapshots])
-    {
+    for limit in bytes.into_iter().chain([
+        EventNameBytes,
+        EventBytes,
+        AllEventBytes,
+        Iterators,
+        Snapshots,
+        SumFuel,
+    ]) {
         assert!(
             page.contains(&limit.to_string()),
             "docs/reference/host-interface.md lacks: {limit}"

@@ -5,6 +5,7 @@ mod calls;
 mod changes;
 mod costs;
 mod crowd;
+mod curve;
 mod cuts;
 mod depth;
 mod disks;
