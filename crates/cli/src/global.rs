@@ -12,6 +12,7 @@ use marrowgate_types::{Address, SecretKey};
 use serde::Serialize;
 
 use crate::long_json::{LongJson, write_value};
+use crate::out::Out;
 use crate::{passphrase, show};
 
 /// Up to this much is printed in one write, so that a reader who takes only the first line has still
@@ -133,7 +134,7 @@ impl Global {
     }
 
     fn write(&self, value: &impl Serialize, long: &LongJson, text: impl Display) -> io::Result<()> {
-        let mut out = BufWriter::with_capacity(WRITE_BYTES, io::stdout().lock());
+        let mut out = BufWriter::with_capacity(WRITE_BYTES, Out::lock());
         match (self.stale_age_ms(), self.json) {
             (None, true) if long.is_empty() => out.write_all(&serde_json::to_vec(value)?)?,
             (age_ms, true) => {

@@ -22,6 +22,7 @@ mod commands;
 mod global;
 mod long_json;
 mod memory;
+mod out;
 mod overflow;
 mod passphrase;
 mod progress;
@@ -50,16 +51,29 @@ struct Cli {
 
 fn main() -> ExitCode {
     memory::allow_huge_pages(false);
-    let matches = Cli::command().get_matches();
+    let matches = Cli::command().try_get_matches().unwrap_or_else(|error| refuse_usage(&error));
     let Cli { command, mut global } =
-        Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+        Cli::from_arg_matches(&matches).unwrap_or_else(|error| refuse_usage(&error));
     global.api_is_typed = matches.value_source("api") == Some(ValueSource::CommandLine);
     match overflow::require_checks().map_err(anyhow::Error::msg).and_then(|()| command.run(&global))
     {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
+            if global.json {
+                out::print_error(&error);
+            }
             ExitCode::FAILURE
         }
     }
+}
+
+/// Ends a command line that does not parse, or that asks for help.
+fn refuse_usage(error: &clap::Error) -> ! {
+    let mut options = std::env::args_os().take_while(|word| word != "--");
+    if error.use_stderr() && options.any(|word| word == "--json") {
+        let message = error.to_string();
+        out::print_error(&anyhow::anyhow!("{}", message.trim_start_matches("error: ").trim_end()));
+    }
+    error.exit()
 }

@@ -10,7 +10,11 @@ fn a_second_key_new_fails_and_leaves_the_first_key() {
     assert!(made.json()["address"].as_str().unwrap().starts_with("mg1"));
 
     let again = key("new");
-    assert!(!again.succeeded && again.out.is_empty());
+    assert!(!again.succeeded);
+    assert_eq!(
+        again.json(),
+        serde_json::json!({ "error": again.err.trim_end().strip_prefix("error: ") })
+    );
     assert!(again.err.contains("never overwritten"));
     assert_eq!(key("show").out, made.out);
 }

@@ -10,6 +10,7 @@ mod continuous_backup;
 mod corrections;
 mod devnet_command;
 mod faults;
+mod json_errors;
 mod key;
 mod lenient;
 mod liars;

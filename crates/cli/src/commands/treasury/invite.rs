@@ -7,7 +7,7 @@
 //! So a register whose accounts have very many gaps takes several batches.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use serde_json::json;
 use super::agenda::Agenda;
 use super::motions::{Board, BoardArgs};
 use super::notes::Notes;
+use crate::out::Out;
 use crate::progress::Progress;
 use crate::{Global, show};
 
@@ -190,7 +191,7 @@ struct Links<'a> {
     args: &'a Invite,
     is_json: bool,
     count: u64,
-    out: BufWriter<io::Stdout>,
+    out: BufWriter<Out>,
 }
 
 const UNWRITTEN: &str =
@@ -204,7 +205,7 @@ impl<'a> Links<'a> {
         notes: &Notes,
         is_json: bool,
     ) -> anyhow::Result<Self> {
-        let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
+        let mut out = BufWriter::with_capacity(1 << 20, Out::lock());
         let fields = notes.json.iter().map(|(name, value)| format!("{}:{value},", json!(name)));
         match is_json {
             true => write!(out, "{{{}\"links\":[", String::from_iter(fields)),

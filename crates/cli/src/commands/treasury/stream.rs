@@ -1,6 +1,6 @@
 //! Prints a table of any length as it is read: as CSV, or as one JSON object.
 
-use std::io::{self, BufWriter, ErrorKind, StdoutLock, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
 
 use anyhow::Context;
 use marrowgate_client::api::Change;
@@ -9,6 +9,7 @@ use marrowgate_types::Amount;
 use serde_json::json;
 
 use super::notes::Notes;
+use crate::out::Out;
 use crate::{Global, show};
 
 /// A value in a row.
@@ -33,7 +34,7 @@ impl<'a> From<&'a books::Cell> for Cell<'a> {
 /// In JSON the rows come first, as `rows`, and the notes after them. If reading fails midway, an
 /// `error` takes their place.
 pub(super) struct Stream<'a> {
-    out: BufWriter<StdoutLock<'static>>,
+    out: BufWriter<Out>,
     headings: &'a [&'a str],
     is_json: bool,
     decimals: u8,
@@ -42,7 +43,7 @@ pub(super) struct Stream<'a> {
 
 impl<'a> Stream<'a> {
     pub(super) fn new(headings: &'a [&'a str], decimals: u8, global: &Global) -> Self {
-        let out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+        let out = BufWriter::with_capacity(1 << 16, Out::lock());
         Self { out, headings, is_json: global.json, decimals, rows: 0 }
     }
 
