@@ -21,7 +21,6 @@ use marrowgate_state::StateError;
 use marrowgate_types::{Height, encode};
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
-use utoipa::openapi::{self, Content, OpenApi, Ref};
 
 use super::lanes::Budget;
 use super::request::names_binary;
@@ -250,21 +249,6 @@ pub(super) async fn complete(api: &Api, route: &str, response: Response) -> Resp
     freshness::label(api, response.headers_mut());
     api.metrics.count_request(route, response.status());
     response
-}
-
-/// Says once for all routes that any other reply is a [`Problem`].
-pub(super) fn with_refusals(mut document: OpenApi) -> OpenApi {
-    let content = Content::new(Some(Ref::from_schema_name("Problem")));
-    let refusal = openapi::Response::builder()
-        .description("A refusal, with its cause and remedy.")
-        .content("application/json", content)
-        .build();
-    for item in document.paths.paths.values_mut() {
-        for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
-            operation.responses.responses.insert("default".into(), refusal.clone().into());
-        }
-    }
-    document
 }
 
 #[cfg(test)]
