@@ -3,7 +3,7 @@
 //! A block is entered under the record's lock, inside everybody's wait. So nothing here takes time
 //! in proportion to the accounts: a payout is kept as it is, and added when a balance is asked for.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use marrowgate_types::{Amount, Height};
@@ -11,8 +11,8 @@ use marrowgate_types::{Amount, Height};
 use super::population::{Account, Shape};
 use super::token;
 
-/// How many accounts have their balance remembered at every height.
-const WATCHED: Account = 64;
+/// So many of the latest changes are kept, for checking a read from a node that is behind.
+const MAX_CHANGES: usize = 2_000_000;
 /// Enough for a busy sender's fees and transfers in any run.
 const SENDER_FUNDS: Amount = Amount(1_000_000_000_000);
 /// What each member has had from the grant of `paid_before`.
@@ -38,14 +38,10 @@ pub(super) struct Book {
     payouts: Vec<(Height, Pays)>,
     /// The block that is being entered.
     height: Height,
-    watched: Vec<Account>,
-    history: BTreeMap<Height, Vec<i128>>,
-}
-
-/// Accounts from the whole range: senders, the busiest recipient, the first member and the last.
-pub(super) fn watched(accounts: Account) -> Vec<Account> {
-    let spread = |place| u64::from(accounts - 1) * u64::from(place) / u64::from(WATCHED - 1);
-    (0..WATCHED).map(|place| spread(place) as Account).collect()
+    /// The latest additions to `coins`, each with its height.
+    changes: VecDeque<(u32, Account, i64)>,
+    /// They hold all that was added after this height.
+    known_from: Height,
 }
 
 /// What the setup transfers to an account.
@@ -54,8 +50,8 @@ pub(super) fn funds(shape: &Shape, account: Account) -> Amount {
 }
 
 impl Book {
-    /// The book of a chain that has just been set up.
-    pub(super) fn new(shape: Shape) -> Self {
+    /// The book of a chain whose setup was complete at `height`.
+    pub(super) fn new(shape: Shape, height: Height) -> Self {
         Self {
             shape,
             coins: vec![0; shape.accounts as usize],
@@ -65,9 +61,9 @@ impl Book {
             claimed: VecDeque::new(),
             sponsored: Amount::ZERO,
             payouts: Vec::new(),
-            height: Height::ZERO,
-            watched: watched(shape.accounts),
-            history: BTreeMap::new(),
+            height,
+            changes: VecDeque::new(),
+            known_from: height,
         }
     }
 
@@ -78,7 +74,15 @@ impl Book {
 
     fn add(&mut self, account: Account, amount: i128) {
         self.coins[account as usize] += amount;
-        self.changed_at[account as usize] = self.height.0.try_into().unwrap_or(u32::MAX);
+        let height = self.height.0.try_into().unwrap_or(u32::MAX);
+        self.changed_at[account as usize] = height;
+        if self.changes.len() == MAX_CHANGES
+            && let Some((forgotten, ..)) = self.changes.pop_front()
+        {
+            self.known_from = Height(forgotten.into());
+        }
+        // No account of the bench's holds enough for this to lose anything.
+        self.changes.push_back((height, account, amount as i64));
     }
 
     pub(super) fn credit(&mut self, account: Account, amount: Amount) {
@@ -113,12 +117,6 @@ impl Book {
         (self.balance(first) > 0).then(|| self.claimed.pop_front())?
     }
 
-    /// Notes that the block is entered.
-    pub(super) fn close(&mut self) {
-        let balances = self.watched.iter().map(|&account| self.balance(account)).collect();
-        self.history.insert(self.height, balances);
-    }
-
     pub(super) fn balance(&self, account: Account) -> i128 {
         self.unchanged_balance(self.height, account)
     }
@@ -131,15 +129,16 @@ impl Book {
             + landed.map(|(_, pays)| i128::from(pays[account as usize])).sum::<i128>()
     }
 
-    /// The balance at a height that has been entered. It is known if the account is [`watched`], or
-    /// has not changed since.
+    /// The balance at a height that has been entered, unless that is too long ago.
     pub(super) fn balance_at(&self, height: Height, account: Account) -> Option<i128> {
-        let watched = self.history.get(&height)?;
-        match self.watched.binary_search(&account) {
-            Ok(place) => Some(watched[place]),
-            Err(_) => (u64::from(self.changed_at[account as usize]) <= height.0)
-                .then(|| self.unchanged_balance(height, account)),
+        let is_later = |changed: u32| u64::from(changed) > height.0;
+        let mut since = 0;
+        if is_later(self.changed_at[account as usize]) {
+            let later = self.changes.iter().rev().take_while(|change| is_later(change.0));
+            since = later.filter(|change| change.1 == account).map(|change| change.2).sum();
         }
+        (height >= self.known_from)
+            .then(|| self.unchanged_balance(height, account) - i128::from(since))
     }
 
     pub(super) fn token_balance(&self, account: Account) -> i128 {
@@ -156,7 +155,7 @@ pub(super) mod tests {
     use super::*;
 
     pub(crate) fn book(accounts: Account) -> Book {
-        Book::new(Shape {
+        let shape = Shape {
             accounts,
             senders: 1,
             signers: 1,
@@ -165,13 +164,13 @@ pub(super) mod tests {
             are_members: true,
             paid_before: false,
             keyless: false,
-        })
+        };
+        Book::new(shape, Height::ZERO)
     }
 
     #[test]
     fn a_past_balance_is_right_or_unknown() {
         let (mut book, cold) = (book(1_000), 7);
-        assert!(!watched(1_000).contains(&cold));
         let blocks: [&dyn Fn(&mut Book); 3] = [
             &|book| book.credit(cold, Amount(5)),
             &|book| book.pay(Arc::new(vec![100; 1_000])),
@@ -181,11 +180,13 @@ pub(super) mod tests {
         for (height, entries) in (1..).map(Height).zip(blocks) {
             book.open(height);
             entries(&mut book);
-            book.close();
             seen.push([1, 2, 3].map(|height| book.balance_at(Height(height), cold)));
         }
-        assert_eq!(seen[1..], [[Some(5), Some(105), None], [None, None, Some(106)]]);
+        assert_eq!(seen[2], [Some(5), Some(105), Some(106)]);
         let of_last = [1, 2, 3].map(|height| book.balance_at(Height(height), 999));
         assert_eq!(of_last, [Some(0), Some(100), Some(101)]);
+        book.open(Height(4));
+        (0..MAX_CHANGES).for_each(|_| book.credit(cold, Amount(1)));
+        assert_eq!([2, 3].map(|height| book.balance_at(Height(height), cold)), [None, Some(106)]);
     }
 }

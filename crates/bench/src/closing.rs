@@ -34,9 +34,11 @@ pub(super) async fn drain(run: &Run) -> u64 {
             let record = run.record.lock();
             let mut in_flight = record.in_flight.values();
             (
-                in_flight.len(),
-                in_flight
-                    .all(|sent| !sent.held && sent.acknowledged.is_some() && excused(sent.node)),
+                in_flight.len() + record.untold.len(),
+                record.untold.is_empty()
+                    && in_flight.all(|sent| {
+                        !sent.held && sent.acknowledged.is_some() && excused(sent.node)
+                    }),
             )
         };
         if count != left {
@@ -66,6 +68,10 @@ pub(super) async fn drain(run: &Run) -> u64 {
                 record.violations.add(format!("P3: {id} is in a final block and never ended"))
             }
         }
+    }
+    let untold = record.untold.len();
+    if untold > 0 {
+        record.violations.add(format!("{untold} members were never told how theirs had ended"));
     }
     lost_with_disk
 }

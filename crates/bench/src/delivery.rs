@@ -12,7 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 use super::book::Pays;
-use super::record::{Effect, Ms, Progress};
+use super::member;
+use super::record::{Effect, Ms, Progress, Told};
 use super::run::{RETRY_PAUSE, Run};
 use super::senders::Senders;
 
@@ -38,10 +39,26 @@ pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>, room: Option<Owned
     let mut record = run.record.lock();
     let lag = request.last().map_or(0, |last| run.now().saturating_sub(last.due));
     record.generator_lag = record.generator_lag.max(lag);
+    let member = match (&run.members, &request[..]) {
+        (Some(connections), [only]) if let Some((from, false)) = only.effect.sender() => {
+            Some((connections.clone(), from))
+        }
+        _ => None,
+    };
+    let told = if member.is_some() { Told::NotYet } else { Told::WithOthers };
     let mut transactions = Vec::with_capacity(request.len());
     for Outgoing { due, transaction, effect } in request {
-        record.send(transaction.id(), due, senders, effect);
+        record.send(transaction.id(), due, senders, effect, told);
         transactions.push(transaction);
+    }
+    drop(record);
+    if let Some((connections, from)) = member {
+        let run = run.clone();
+        tokio::spawn(async move {
+            member::pay(&run, &connections, (senders, from), &transactions[0]).await;
+            drop(room);
+        });
+        return;
     }
     let insists = run.scenario.load.retry_when_full || room.is_none();
     let delivery = Delivery {
@@ -134,13 +151,13 @@ impl Delivery {
             pause = pause.max(RETRY_PAUSE);
             match problem.code {
                 ErrorCode::Busy if self.insists || self.in_doubt => {
-                    record.refused_as_full += 1;
+                    record.refuse_as_full(id);
                     let asked = Duration::from_millis(problem.retry_after_ms.unwrap_or(0));
                     pause = pause.max(asked).max(backed_off);
                     again.push(transaction);
                 }
                 ErrorCode::Busy => {
-                    record.refused_as_full += 1;
+                    record.refuse_as_full(id);
                     record.give_up(id);
                 }
                 ErrorCode::NotReady | ErrorCode::InDoubt => again.push(transaction),

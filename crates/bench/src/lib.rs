@@ -9,10 +9,13 @@ mod background;
 mod book;
 mod claims;
 mod closing;
+mod connections;
 mod delivery;
 mod faults;
 mod followers;
 mod list;
+mod machine;
+mod member;
 mod payout;
 mod population;
 mod reads;
@@ -31,6 +34,7 @@ mod target;
 mod token;
 mod traffic;
 mod usage;
+mod waits;
 mod watch;
 
 use std::path::Path;
@@ -48,15 +52,17 @@ use tokio::time::{Instant, sleep};
 pub use self::background::WaitingFigures;
 use self::book::Book;
 use self::claims::Inviter;
+use self::connections::Connections;
 pub use self::faults::FaultFigures;
 pub use self::followers::{BlockLag, FollowerFigures, Lag, LossFigures};
 pub use self::list::ListFigures;
+pub use self::machine::MachineFigures;
 pub use self::payout::PayoutFigures;
 use self::population::{Origin, Population};
 use self::record::Record;
 use self::replacement::Operators;
 pub use self::replacement::ReplacementFigures;
-pub use self::report::{Report, Waits};
+pub use self::report::Report;
 use self::roster::Roster;
 use self::run::Run;
 pub use self::scenario::{
@@ -71,7 +77,11 @@ pub use self::tally::TallyFigures;
 use self::target::Nodes;
 pub use self::target::Target;
 pub use self::usage::Usage;
+pub use self::waits::Waits;
 use marrowgate_devnet::Devnet;
+
+/// The open files that the bench needs besides its members' connections and its readers'.
+const OTHER_FILES: usize = 1_024;
 
 /// What a run says while it goes.
 #[derive(Debug, Clone)]
@@ -110,6 +120,8 @@ struct Opened {
     /// One for each node.
     clients: Vec<Client>,
     senders: Vec<Senders>,
+    /// For payments and for reads, if each member has a connection.
+    connections: [Option<Arc<Connections>>; 2],
     /// The one that takes the setup.
     client: Client,
     genesis: Genesis,
@@ -125,6 +137,12 @@ async fn open(
 ) -> anyhow::Result<Opened> {
     scenario.check()?;
     raise_open_file_limit();
+    let (most, files) = (scenario.load.connections, marrowgate_os::open_file_limit());
+    ensure!(
+        most == 0 || most.saturating_add(reads::MAX_OPEN + OTHER_FILES) <= files,
+        "this process may open {files} files, which is too few for {most} `connections`: lower \
+         those, raise `ulimit -n`, or split the load into more parts"
+    );
     let Nodes { devnet, urls, key, homes } = block_in_place(|| target.open(scenario, news))?;
     let homes = scenario.replacement.as_ref().map(|_| {
         homes.context("a replacement needs the producers' keys: name their folder with --homes")
@@ -132,6 +150,8 @@ async fn open(
     let homes = homes.transpose()?;
     let clients: Vec<_> = urls.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
     let senders = Senders::all(&scenario.load, &urls[..scenario.at_start(urls.len())])?;
+    let pool = |size| (most > 0).then(|| Connections::new(&urls, size)).transpose();
+    let connections = [pool(most)?, pool(reads::MAX_OPEN)?];
     let first = senders.first().context("the bench needs at least one node")?;
     let client = first.client.clone().with_patience(clients[0].patience());
     Roster::call(&clients, Height::ZERO, scenario, news).await?;
@@ -139,7 +159,7 @@ async fn open(
     let operator = Signer::new(genesis.chain(), key);
     let operators =
         homes.map(|dir| Operators::read(&dir, urls.len(), genesis.chain())).transpose()?;
-    Ok(Opened { devnet, clients, senders, client, genesis, operator, operators })
+    Ok(Opened { devnet, clients, senders, connections, client, genesis, operator, operators })
 }
 
 /// Runs `scenario`. It needs a multi-threaded runtime. Broken promises are counted in the report,
@@ -149,8 +169,9 @@ pub async fn run(
     target: Target<'_>,
     news: Arc<dyn Fn(News) + Send + Sync>,
 ) -> anyhow::Result<Report> {
-    let Opened { devnet, clients, senders, ref client, genesis, operator, operators } =
+    let Opened { devnet, clients, senders, connections, ref client, genesis, operator, operators } =
         open(&scenario, target, &*news).await?;
+    let [members, readers] = connections;
     let setup = Setup { client, operator: &operator, news: &*news };
     let saved = scenario.prepared_dir().map(|dir| Loaded::take(dir, &scenario, genesis.chain()));
     let saved = saved.transpose()?;
@@ -179,13 +200,14 @@ pub async fn run(
     let run = Arc::new(Run {
         record: Record::new(
             &genesis.params,
-            Book::new(origin.shape),
+            Book::new(origin.shape, prepared),
             clients.len(),
             senders.len(),
             scenario.load.crowded,
         )
         .into(),
         start: Instant::now(),
+        first_height: prepared,
         moments: tokio::sync::watch::Sender::new([Moment::Start].into()),
         announced: tokio::sync::watch::Sender::new((height, 0)),
         entered: tokio::sync::watch::Sender::new(height),
@@ -196,6 +218,8 @@ pub async fn run(
         turn: Default::default(),
         senders_turn: Default::default(),
         senders,
+        members,
+        readers,
         scenario,
         nodes,
         roster,

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use marrowgate_client::api::{
-    BlockOutcomes, BlockSummary, BriefOutcomes, IdStart, Outcome, TxStatus,
+    BlockOutcomes, BlockSummary, BriefOutcomes, IdStart, Outcome, TransactionInfo, TxStatus,
 };
 use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_types::{Amount, Height, Params, ProducerId, Timestamp, TxId, Units};
@@ -13,7 +13,9 @@ use tokio::sync::watch;
 
 use super::book::{Book, Pays};
 use super::claims;
+use super::machine::Machine;
 use super::population::Account;
+use super::waits::Histogram;
 use marrowgate_audit::steps::Steps;
 
 /// Milliseconds since the load began.
@@ -65,7 +67,7 @@ pub(super) enum Work {
 
 impl Effect {
     /// The member who sends it, and whether it is a call that will wait.
-    fn sender(&self) -> Option<(Account, bool)> {
+    pub(super) fn sender(&self) -> Option<(Account, bool)> {
         match *self {
             Self::Transfer { from, .. } | Self::Sponsored { from, .. } => Some((from, false)),
             Self::Call { from, work, .. } => Some((from, work == Work::CountInLine)),
@@ -100,6 +102,19 @@ pub(super) struct InFlight {
     /// What the book has taken from its sender so far.
     charged: Amount,
     sender_waits: bool,
+    was_refused: bool,
+    told: Told,
+}
+
+/// How a sender learns that their transaction is final.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Told {
+    /// Together with all the senders of their node.
+    WithOthers,
+    /// On a connection of their own, which has had no answer yet.
+    NotYet,
+    /// The same, once it has.
+    At(Ms),
 }
 
 /// An ordinary transaction that became final.
@@ -111,6 +126,9 @@ pub(super) struct Sample {
     pub(super) height: Height,
     /// Whether, as it was sent, its sender had sent a waiting call that had not yet run.
     pub(super) sender_waits: bool,
+    /// Whether a node said that it was full before one took it.
+    pub(super) was_refused: bool,
+    pub(super) told: Told,
 }
 
 /// When a final height was seen.
@@ -145,6 +163,12 @@ pub(super) struct Record {
     ids: HashMap<IdStart, TxId>,
     pub(super) book: Book,
     pub(super) samples: Vec<Sample>,
+    /// What has ended while its member has yet to be told: its place among those, and its outcome.
+    pub(super) untold: HashMap<TxId, (usize, Outcome)>,
+    /// The members whose node no longer knew the block that held their transaction.
+    pub(super) outcomes_unknown: u64,
+    pub(super) waited_for_connection: u64,
+    pub(super) machine: Machine,
     pub(super) finals: BTreeMap<Height, Seen>,
     /// When each height was first announced, as confirmed or final, and by which node.
     pub(super) confirmed: BTreeMap<Height, (Ms, usize)>,
@@ -170,7 +194,9 @@ pub(super) struct Record {
     /// How many ordinary calls were parked before they ran.
     pub(super) parked_calls: u64,
     /// How long each read that was checked had taken.
-    pub(super) read_times: Vec<Ms>,
+    pub(super) read_times: Histogram,
+    /// The reads that described a height which the book had forgotten.
+    pub(super) reads_unchecked: u64,
     pub(super) reads_unanswered: u64,
     /// The furthest that the bench itself fell behind its schedule.
     pub(super) generator_lag: Ms,
@@ -181,7 +207,7 @@ pub(super) struct Record {
     /// See `Load::crowded`.
     crowded: bool,
     /// The first eight bytes of each id that was refused for good, since there may be millions.
-    given_up: HashSet<IdStart>,
+    pub(super) given_up: HashSet<IdStart>,
 }
 
 impl Record {
@@ -197,6 +223,10 @@ impl Record {
             ids: HashMap::new(),
             book,
             samples: Vec::new(),
+            untold: HashMap::new(),
+            outcomes_unknown: 0,
+            waited_for_connection: 0,
+            machine: Machine::default(),
             finals: BTreeMap::new(),
             confirmed: BTreeMap::new(),
             heard: vec![BTreeMap::new(); senders],
@@ -212,7 +242,8 @@ impl Record {
             calls_run: [0; 2],
             refused_as_full: 0,
             parked_calls: 0,
-            read_times: Vec::new(),
+            read_times: Histogram::default(),
+            reads_unchecked: 0,
             reads_unanswered: 0,
             generator_lag: 0,
             unit_price: params.unit_price,
@@ -224,7 +255,7 @@ impl Record {
     }
 
     /// Notes that a transaction is on its way from one of `senders`.
-    pub(super) fn send(&mut self, id: TxId, due: Ms, senders: usize, effect: Effect) {
+    pub(super) fn send(&mut self, id: TxId, due: Ms, senders: usize, effect: Effect, told: Told) {
         if let Some((from, true)) = effect.sender() {
             *self.waiting_calls.entry(from).or_default() += 1;
         }
@@ -232,14 +263,55 @@ impl Record {
         let sender_waits = waiting.is_some_and(|&calls| calls > 0);
         let (node, acknowledged, held, charged) = (0, None, false, Amount::ZERO);
         self.last_sent[senders] = id;
-        let sent =
-            InFlight { due, senders, node, acknowledged, held, effect, charged, sender_waits };
+        let was_refused = false;
+        let sent = InFlight {
+            due,
+            senders,
+            node,
+            acknowledged,
+            held,
+            effect,
+            charged,
+            sender_waits,
+            was_refused,
+            told,
+        };
         self.track(id, sent);
+    }
+
+    /// Notes that `node` says that it has the transaction on disk.
+    pub(super) fn acknowledge(&mut self, id: TxId, node: usize, now: Ms) {
+        if let Some(sent) = self.in_flight.get_mut(&id) {
+            sent.node = node;
+            sent.acknowledged.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn refuse_as_full(&mut self, id: TxId) {
+        self.refused_as_full += 1;
+        self.in_flight.entry(id).and_modify(|sent| sent.was_refused = true);
+    }
+
+    /// Ends a member's wait, and compares what they were told, if anything, with the final block.
+    /// The block that it names must have been entered.
+    pub(super) fn answer(&mut self, id: TxId, info: Option<&TransactionInfo>, now: Ms) {
+        let ended = self.untold.remove(&id).map(|(place, outcome)| {
+            self.samples[place].told = Told::At(now);
+            (Some(self.samples[place].height), outcome.status, outcome.units, outcome.fee)
+        });
+        self.in_flight.entry(id).and_modify(|sent| sent.told = Told::At(now));
+        let Some(info) = info else { return self.outcomes_unknown += 1 };
+        if info.id != id || ended != Some((info.ended_height, info.status, info.units, info.fee)) {
+            self.violations.add(format!("a member was told {info:?}, but blocks show {ended:?}"));
+        }
     }
 
     /// Notes that a transaction was refused for good. No block may hold it.
     pub(super) fn give_up(&mut self, id: TxId) {
         self.given_up.insert(BriefOutcomes::start_of(id));
+        if self.untold.remove(&id).is_some() {
+            self.violations.add(format!("{id} was refused, and an earlier block holds it"));
+        }
         if let Some(sent) = self.untrack(id) {
             self.ended(&sent);
         }
@@ -328,12 +400,31 @@ impl Record {
                 self.violations.add(format!("{what}: {outcome:?} at height {height}"));
             }
             if outcome.status.has_ended() {
+                self.sample(height, outcome, &sent);
                 self.ended(&sent);
             } else {
                 self.track(outcome.id, InFlight { held: true, ..sent });
             }
         }
-        self.book.close();
+    }
+
+    /// Notes the wait of a transaction that has ended, if it is an ordinary one.
+    fn sample(&mut self, height: Height, outcome: &Outcome, sent: &InFlight) {
+        let InFlight { due, senders, sender_waits, was_refused, told, .. } = *sent;
+        let Some((_, false)) = sent.effect.sender() else { return };
+        if told == Told::NotYet {
+            self.untold.insert(outcome.id, (self.samples.len(), *outcome));
+        }
+        let (acknowledged, senders) = (sent.acknowledged.unwrap_or(due), senders as u32);
+        self.samples.push(Sample {
+            due,
+            acknowledged,
+            senders,
+            height,
+            sender_waits,
+            was_refused,
+            told,
+        });
     }
 
     fn apply(
@@ -342,9 +433,6 @@ impl Record {
         outcome: &Outcome,
         sent: &mut InFlight,
     ) -> Result<(), &'static str> {
-        let InFlight { due, senders, sender_waits, .. } = *sent;
-        let acknowledged = sent.acknowledged.unwrap_or(due);
-        let sample = Sample { due, acknowledged, senders: senders as u32, height, sender_waits };
         let succeeded = outcome.status == TxStatus::Succeeded;
         match sent.effect {
             Effect::Operation { ref progress, ref pays } => {
@@ -359,7 +447,6 @@ impl Record {
                 return Ok(());
             }
             Effect::Transfer { from, to, amount, size } => {
-                self.samples.push(sample);
                 self.book.debit(from, amount + outcome.fee);
                 self.book.credit(to, amount);
                 if ![size, size + NONCE_WORD_UNITS].contains(&outcome.units) {
@@ -367,7 +454,6 @@ impl Record {
                 }
             }
             Effect::Sponsored { from, to, units } => {
-                self.samples.push(sample);
                 self.book.sponsored += outcome.fee;
                 match to {
                     _ if !succeeded => {}
@@ -407,9 +493,7 @@ impl Record {
                     Work::SendTokens { to, amount } => self.book.move_tokens(from, to, amount),
                     Work::Vote => self.book.vote(from),
                 }
-                if !waits {
-                    self.samples.push(sample);
-                } else if self.line.pop_front() != sent.held.then_some(outcome.id) {
+                if waits && self.line.pop_front() != sent.held.then_some(outcome.id) {
                     return Err("P3: a call ran out of its turn in the line");
                 }
             }

@@ -1,5 +1,6 @@
 //! Turns the record into the figures of a run.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use marrowgate_types::Amount;
@@ -9,15 +10,15 @@ use super::background::WaitingFigures;
 use super::faults::FaultFigures;
 use super::followers::FollowerFigures;
 use super::list::ListFigures;
+use super::machine::MachineFigures;
 use super::payout::PayoutFigures;
 use super::record::{Ms, Record};
 use super::replacement::ReplacementFigures;
+use super::run::Run;
 use super::stages::{self, StageFigures, Timelines};
 use super::tally::TallyFigures;
 use super::usage::{self, Usage};
-
-/// The worst window is sought among all of this many seconds that begin on a whole second.
-const WINDOW_S: usize = 10;
+use super::waits::{Histogram, Times, WINDOW_S, Waits};
 
 /// The result of a run. Waits are from when a transaction was due until its sender saw it final.
 #[derive(Debug, Clone, Default, Serialize)]
@@ -36,6 +37,14 @@ pub struct Report {
     pub windows_p99_ms: Vec<u32>,
     /// How many became final each second, in the first 10 s, the next 10 s, and so on.
     pub windows_final_per_s: Vec<usize>,
+    /// The waits of those that no node refused as full.
+    pub admitted: Option<Waits>,
+    /// The waits of those that one did, and that became final at a later try.
+    pub refused_at_first: Option<Waits>,
+    /// How many were refused and not sent again. They are in no wait.
+    pub gave_up: usize,
+    /// The waits of each node's own senders, wherever they went.
+    pub by_node: BTreeMap<usize, Waits>,
     /// Where the waits went.
     pub stages: Vec<StageFigures>,
     /// The ordinary transactions of senders who had a call waiting, if there were any.
@@ -54,6 +63,8 @@ pub struct Report {
     pub transactions: usize,
     /// How many times a node answered that it was full.
     pub refused_as_full: u64,
+    /// The members whose node no longer knew the block that held their transaction.
+    pub outcomes_unknown: u64,
     /// The fees of members' claims and payments, which their sponsor paid.
     pub sponsored_fees: Amount,
     /// How many of the ordinary calls were parked before they ran.
@@ -66,6 +77,8 @@ pub struct Report {
     pub read_p99_ms: u32,
     /// How many reads failed, or had no answer within 5 s.
     pub reads_unanswered: u64,
+    /// How many described a height so old that the book had forgotten it.
+    pub reads_unchecked: u64,
     /// How many balances were compared with the book at the end.
     pub balances_checked: u32,
     /// How many blocks were seen.
@@ -78,6 +91,8 @@ pub struct Report {
     pub announcement_lag_p99_ms: u32,
     /// The furthest that the bench fell behind its own schedule. The waits include it.
     pub generator_lag_ms: u32,
+    /// What each load machine did itself.
+    pub machines: Vec<MachineFigures>,
     /// The payout, if one landed.
     pub payout: Option<PayoutFigures>,
     /// The list, if one was paid.
@@ -96,24 +111,6 @@ pub struct Report {
     pub nodes: Vec<Usage>,
 }
 
-/// The waits of some of the ordinary transactions.
-#[derive(Debug, Clone, Serialize)]
-pub struct Waits {
-    /// How many they were.
-    pub transactions: usize,
-    /// The median.
-    pub p50_ms: u32,
-    /// The wait that 99% did not exceed.
-    pub p99_ms: u32,
-}
-
-impl Waits {
-    fn of(waits: &mut [Ms]) -> Option<Self> {
-        let (p50_ms, p99_ms) = (percentile(waits, 50), percentile(waits, 99));
-        (!waits.is_empty()).then_some(Self { transactions: waits.len(), p50_ms, p99_ms })
-    }
-}
-
 /// The least of `values` that `percent` of them do not exceed.
 pub(super) fn percentile(values: &mut [Ms], percent: usize) -> Ms {
     let rank = (values.len() * percent).div_ceil(100);
@@ -122,54 +119,30 @@ pub(super) fn percentile(values: &mut [Ms], percent: usize) -> Ms {
 
 impl Report {
     /// The figures that come from the record.
-    pub(super) fn new(record: &Record, duration: Ms) -> Self {
-        let mut by_second = vec![Vec::new(); (duration as usize).div_ceil(1_000).max(1)];
-        let (mut last_seen, mut of_waiting_senders) = (duration, Vec::new());
+    pub(super) fn new(run: &Run, record: &Record) -> Self {
+        let duration = run.end_load();
         let end = record.confirmed.values().map(|&(at, _)| at).max().unwrap_or(duration);
         let timelines = Timelines::new(record, end);
-        let mut finals = Vec::new();
-        for sample in &record.samples {
-            let window = record.finals[&sample.height].first_announced as usize / 1_000 / WINDOW_S;
-            finals.resize(finals.len().max(window + 1), 0);
-            finals[window] += 1;
-            let (seen, second) =
-                (timelines.seen(sample), (sample.due as usize / 1_000).min(by_second.len() - 1));
-            last_seen = last_seen.max(seen);
-            let wait = seen.saturating_sub(sample.due);
-            by_second[second].push(wait);
-            of_waiting_senders.extend(sample.sender_waits.then_some(wait));
-        }
-        let windows = by_second.windows(WINDOW_S.min(by_second.len()));
-        let worst = windows.map(|seconds| percentile(&mut seconds.concat(), 99)).zip(0..).max();
-        let (worst_window_p99_ms, worst_window_at_s) = worst.unwrap_or_default();
-        let mut waits = by_second.concat();
+        let entrances = Vec::from_iter(run.senders.iter().map(|it| it.nodes[0]));
+        let times = Times::new(record, &timelines, &entrances, duration);
+        let timed = Self::default().timed(&times);
         let confirmed: Vec<Ms> = record.confirmed.values().map(|&(at, _)| at).collect();
         let mut lags = Vec::new();
         for block in record.finals.values() {
             lags.extend(block.announced.iter().flatten().map(|time| time - block.first_announced));
         }
-        let p99_ms = percentile(&mut waits, 99);
-        let windows = by_second.chunks(WINDOW_S).map(|it| percentile(&mut it.concat(), 99));
         Self {
-            p50_ms: percentile(&mut waits, 50),
-            p99_ms,
-            windows_p99_ms: windows.collect(),
-            windows_final_per_s: finals.iter().map(|count| count / WINDOW_S).collect(),
-            stages: timelines.figures(p99_ms),
-            max_ms: percentile(&mut waits, 100),
-            worst_window_p99_ms,
-            worst_window_at_s,
-            waiting_senders: Waits::of(&mut of_waiting_senders),
-            final_per_s: 1_000 * waits.len() as u64 / u64::from(last_seen.max(1)),
+            stages: timelines.figures(timed.p99_ms),
+            machines: vec![MachineFigures::new(record, 1, timed.p99_ms)],
             violations: record.violations.count,
             violation_examples: record.violations.examples.clone(),
             duration_s: f64::from(duration) / 1_000.0,
-            transactions: waits.len(),
+            gave_up: record.given_up.len(),
+            outcomes_unknown: record.outcomes_unknown,
             refused_as_full: record.refused_as_full,
             sponsored_fees: record.book.sponsored,
             parked_calls: record.parked_calls,
-            reads_checked: record.read_times.len() as u64,
-            read_p99_ms: percentile(&mut record.read_times.clone(), 99),
+            reads_unchecked: record.reads_unchecked,
             reads_unanswered: record.reads_unanswered,
             blocks: confirmed.len(),
             longest_block_gap_ms: confirmed
@@ -180,8 +153,48 @@ impl Report {
             longest_step_gap_blocks: record.steps.longest_gap(),
             announcement_lag_p99_ms: percentile(&mut lags, 99),
             generator_lag_ms: record.generator_lag,
-            ..Self::default()
+            ..timed
         }
+    }
+
+    /// The same with the figures that come from `times`.
+    pub(super) fn timed(self, times: &Times) -> Self {
+        let Times { by_second, by_node, finals, reads, .. } = times;
+        let p99 = |seconds| Histogram::sum(seconds).percentile(99);
+        let windows = by_second.windows(WINDOW_S.min(by_second.len()).max(1));
+        let (worst_window_p99_ms, worst_window_at_s) =
+            windows.map(p99).zip(0..).max().unwrap_or_default();
+        let all = Histogram::sum(by_second);
+        Self {
+            p50_ms: all.percentile(50),
+            p99_ms: all.percentile(99),
+            max_ms: all.percentile(100),
+            worst_window_p99_ms,
+            worst_window_at_s,
+            windows_p99_ms: by_second.chunks(WINDOW_S).map(p99).collect(),
+            windows_final_per_s: finals.iter().map(|count| count / WINDOW_S).collect(),
+            admitted: times.admitted.waits(),
+            refused_at_first: times.refused.waits(),
+            by_node: by_node.iter().filter_map(|(&node, it)| Some((node, it.waits()?))).collect(),
+            waiting_senders: times.of_waiting_senders.waits(),
+            transactions: all.count(),
+            final_per_s: 1_000 * all.count() as u64 / u64::from(times.last_seen.max(1)),
+            reads_checked: reads.count() as u64,
+            read_p99_ms: reads.percentile(99),
+            ..self
+        }
+    }
+
+    fn show_refusals(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kinds =
+            [("admitted at once", &self.admitted), ("admitted later", &self.refused_at_first)];
+        for (kind, waits) in kinds {
+            if let Some(Waits { transactions, p50_ms, p99_ms }) = waits {
+                writeln!(f, "         {transactions} {kind}: p50 {p50_ms} ms, p99 {p99_ms} ms")?;
+            }
+        }
+        let Self { refused_as_full, gave_up, .. } = self;
+        writeln!(f, "         {refused_as_full} refusals, after which {gave_up} senders gave up")
     }
 }
 
@@ -199,6 +212,9 @@ impl fmt::Display for Report {
             "wait     p50 {p50_ms} ms, p99 {p99_ms} ms, longest {max_ms} ms; p99 of the worst 10 s {worst_window_p99_ms} ms"
         )?;
         stages::show(f, &self.stages)?;
+        if self.refused_as_full > 0 {
+            self.show_refusals(f)?;
+        }
         if self.parked_calls > 0 {
             writeln!(f, "         {} calls were parked before they ran", self.parked_calls)?;
         }
@@ -272,6 +288,7 @@ impl fmt::Display for Report {
         }
         self.followers.iter().try_for_each(|followers| followers.fmt(f))?;
         usage::show(f, &self.nodes)?;
+        self.machines.iter().try_for_each(|machine| machine.fmt(f))?;
         let Self { balances_checked, reads_checked, violations, .. } = self;
         write!(
             f,

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::claims::Inviter;
+use super::connections::Connections;
 use super::population::Population;
 use super::record::{Ms, Record};
 use super::roster::Roster;
@@ -33,6 +34,9 @@ pub(super) struct Run {
     /// One for each node, for reads and checks. They never retry, so the bench sees each failure.
     pub(super) nodes: Vec<Client>,
     pub(super) senders: Vec<Senders>,
+    /// For payments and for reads, if each member has a connection.
+    pub(super) members: Option<Arc<Connections>>,
+    pub(super) readers: Option<Arc<Connections>>,
     pub(super) roster: Roster,
     pub(super) population: Population,
     /// Holds the money, and is the treasury's officer.
@@ -40,6 +44,8 @@ pub(super) struct Run {
     pub(super) inviter: Inviter,
     pub(super) record: Mutex<Record>,
     pub(super) start: Instant,
+    /// The last height before the load.
+    pub(super) first_height: Height,
     pub(super) moments: watch::Sender<BTreeSet<Moment>>,
     /// The highest final height that any node has announced, and the first node to do so.
     pub(super) announced: watch::Sender<(Height, usize)>,
@@ -61,6 +67,16 @@ pub(super) struct Run {
 impl Run {
     pub(super) fn now(&self) -> Ms {
         self.start.elapsed().as_millis() as Ms
+    }
+
+    /// What a client that has been open since the load began, and has seen no block since, asks of a reply.
+    pub(super) fn demand(&self) -> String {
+        let (height, age_ms) = (self.first_height, self.now());
+        format!("min_height={height}&min_final_height={height}&max_age_ms={age_ms}")
+    }
+
+    pub(super) async fn until_entered(&self, height: Height) {
+        drop(self.entered.subscribe().wait_for(|&entered| entered >= height).await);
     }
 
     pub(super) fn block_time(&self) -> Duration {

@@ -114,6 +114,9 @@ pub struct Load {
     pub read_at_followers: bool,
     /// How many transactions share an HTTP request, which is sent when the last is due.
     pub request_size: usize,
+    /// If not 0, each member has a connection to themselves and makes all the requests of a real client.
+    /// At most this many are open on a load machine, and 2,048 more for reads.
+    pub connections: usize,
     /// The nodes through which it enters, counting from 0. By default, all.
     pub through: Vec<usize>,
     /// The node from which the bench reads each block's outcomes, if not the first to have it.
@@ -158,6 +161,7 @@ impl Default for Load {
             reads: 20,
             read_at_followers: false,
             request_size: 1,
+            connections: 0,
             through: Vec::new(),
             observer: None,
             fallbacks: 5,
@@ -389,6 +393,10 @@ impl Scenario {
         ensure!(
             (1..=SUBMIT_TRANSACTIONS).contains(&load.request_size),
             "`request_size` must be from 1 to {SUBMIT_TRANSACTIONS}"
+        );
+        ensure!(
+            load.connections == 0 || load.request_size == 1,
+            "a member with a connection sends alone: leave out `connections` or `request_size`"
         );
         let fractions = [load.calls, load.tokens, load.votes, load.claims, load.sponsored];
         ensure!(

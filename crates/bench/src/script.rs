@@ -98,7 +98,7 @@ pub(super) async fn play(
         lost_with_disk,
         tally,
         nodes,
-        ..Report::new(&record, run.end_load())
+        ..Report::new(run, &record)
     })
 }
 
@@ -108,7 +108,7 @@ pub(super) fn cut_short(run: &Run, what: String) -> Report {
     let unfinished = record.in_flight.len();
     record.violations.count += 1;
     record.violations.examples.insert(0, format!("{what}; {unfinished} transactions never ended"));
-    Report::new(&record, run.end_load())
+    Report::new(run, &record)
 }
 
 /// Sends the ordinary traffic, and ends the load if it has a duration.

@@ -9,7 +9,7 @@ use std::fmt;
 use marrowgate_types::Height;
 use serde::Serialize;
 
-use super::record::{Ms, Record, Sample};
+use super::record::{Ms, Record, Sample, Told};
 use super::report::percentile;
 
 /// Each stage's name. It ends where [`Timelines::of`] says.
@@ -20,7 +20,7 @@ const NAMES: [&str; 7] =
 #[derive(Debug, Clone, Serialize)]
 pub struct StageFigures {
     /// Which it is.
-    pub stage: &'static str,
+    pub stage: String,
     /// Its mean.
     pub mean_ms: u32,
     /// The time that 99% did not exceed in it.
@@ -61,14 +61,19 @@ impl<'a> Timelines<'a> {
             times.range(sample.height..).next().map_or(*end, |(_, &at)| at)
         };
         let (heard, told) = (first(&record.heard[senders]), first(&record.told[senders]));
+        let (told, fetched) = match sample.told {
+            Told::WithOthers => (told.max(heard), block.fetched),
+            Told::NotYet => (*end, 0),
+            Told::At(answered) => (answered, 0),
+        };
         let mut ends = [
             sample.acknowledged,
             cuts.range(sample.height.next()..).next().map_or(Ms::MAX, |(_, &cut)| cut),
             block.slot_start,
             block.first_announced,
             heard,
-            told.max(heard),
-            block.fetched.max(told).max(heard),
+            told,
+            fetched.max(told),
         ];
         ends[1] = ends[1].max(ends[0]);
         for stage in (1..ends.len()).rev() {
@@ -93,8 +98,8 @@ impl<'a> Timelines<'a> {
             let sum: u64 = times.iter().copied().map(u64::from).sum();
             sum.checked_div(times.len() as u64).unwrap_or(0) as u32
         };
-        let figures = |(stage, (mut all, slow)): (_, (Vec<Ms>, Vec<Ms>))| StageFigures {
-            stage,
+        let figures = |(stage, (mut all, slow)): (&str, (Vec<Ms>, Vec<Ms>))| StageFigures {
+            stage: stage.into(),
             mean_ms: mean(&all),
             p99_ms: percentile(&mut all, 99),
             slowest_mean_ms: mean(&slow),

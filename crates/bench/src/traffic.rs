@@ -147,6 +147,8 @@ pub(super) async fn offer(
         spawn_blocking(move || group.into_iter().map(|order| sign(&run, order)).collect::<Vec<_>>())
     };
     let mut signed = stream::iter(groups).map(sign_group).buffered(GROUPS_AHEAD);
+    // Until then the backlog was full, so the nodes and not the bench had made it late.
+    let mut held_until = 0;
     while let Some(group) = signed.next().await {
         let mut group = group.expect("signing does not panic").into_iter();
         loop {
@@ -157,7 +159,11 @@ pub(super) async fn offer(
             if run.load_length.get().is_some_and(|&length| due > length) {
                 return;
             }
+            let late = run.now().saturating_sub(due.max(held_until));
+            run.record.lock().machine.sending.add(late, request.len());
+            let is_held = run.backlog.available_permits() < request.len();
             let room = run.backlog.clone().acquire_many_owned(request.len() as u32).await;
+            held_until = if is_held { run.now() } else { held_until };
             deliver(run, request, Some(room.expect("the backlog is never closed")));
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use marrowgate_client::api::{BlockOutcomes, Event, Level};
 use marrowgate_client::{Client, Error, Events};
 use marrowgate_types::Height;
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::roster::AT_ONCE;
 use super::run::{REQUEST_TIMEOUT, RETRY_PAUSE, Run};
-use super::senders;
+use super::{machine, senders};
 
 /// A node that has been down for a while is asked for its status this often.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -45,6 +45,9 @@ pub(super) fn start(run: &Arc<Run>, streams: Vec<Events>) -> JoinSet<()> {
     let (mut tasks, height) = (JoinSet::new(), *run.entered.borrow());
     let confirmed = watch::Sender::new((height, 0));
     tasks.spawn(follow(run.clone(), confirmed.subscribe()));
+    tasks.spawn(
+        run.load_over.clone().run_until_cancelled_owned(machine::watch(run.clone())).map(drop),
+    );
     for (node, events) in streams.into_iter().enumerate() {
         tasks.spawn(listen(run.clone(), node, events, height, confirmed.clone()));
     }

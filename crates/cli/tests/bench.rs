@@ -217,3 +217,42 @@ fn only_a_typed_api_turns_the_bench_on_running_nodes() {
         assert!(!ran.succeeded && ran.err.contains(cause), "{words}: {}", ran.err);
     }
 }
+
+#[test]
+fn members_on_connections_of_their_own_leave_a_paused_node_and_their_waits_show_it() {
+    let ran = run_scenario(
+        "seed = 1\nduration = '4s'\nnetwork = { producers = 4, block_time = '200ms' }\n\
+         faults = [{ at = '500ms', action = 'pause', nodes = [1], for = '1m' }]\n\
+         load = { rate = 200, accounts = 500, senders = 500, connections = 1_000, reads = 100 }",
+    );
+    assert!(ran.succeeded, "{}{}", ran.err, ran.out);
+    let report = ran.json();
+    assert_eq!(report["admitted"]["transactions"], report["transactions"]);
+    assert_eq!(report["machines"][0]["waited_for_connection"], 0);
+    // Each needs 900 ms to find the node silent, and none waits until it wakes.
+    let p50_ms = report["by_node"]["1"]["p50_ms"].as_u64().unwrap();
+    assert!(
+        p50_ms > 900 && report["by_node"]["1"]["transactions"].as_u64() > Some(150),
+        "{report}"
+    );
+    assert!(report["windows_final_per_s"][0].as_u64() > Some(60), "{report}");
+}
+
+#[test]
+fn a_report_tells_the_admitted_from_the_refused_and_says_when_connections_ran_out() {
+    // A block holds about 1,400 transfers, and the pool a few blocks.
+    let ran = run_scenario(
+        "seed = 1\nduration = '3s'\n\
+         network = { producers = 1, block_time = '200ms', set = ['ordinary_units=70000'] }\n\
+         load = { rate = 20_000, accounts = 100, senders = 100, request_size = 50 }",
+    );
+    let report = ran.json();
+    let count = |kind: &str| report[kind]["transactions"].as_u64().unwrap();
+    assert_eq!(report["transactions"], count("admitted") + count("refused_at_first"));
+    let ran = run_scenario(
+        "seed = 1\nduration = '1s'\nnetwork = { producers = 1, block_time = '200ms' }\n\
+         load = { rate = 100, accounts = 100, senders = 100, connections = 10 }",
+    );
+    assert!(ran.succeeded, "{}{}", ran.err, ran.out);
+    assert_eq!(ran.json()["machines"][0]["was_a_limit"], true);
+}
