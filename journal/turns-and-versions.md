@@ -46,10 +46,32 @@ The term's number is a hash of its counts and of the board. The sum of counts th
 
 - An order is 16 bytes longer and needs one more request. A cancel of an unused nonce writes one row.
 - If a mistake and its correction are both on their way and the mistake arrives first, the correction fails and says so.
-- An order must be sent within an hour of reading its basis. That bounds what a restore can bring back.
+- An order must be sent within an hour of reading its basis.
 - Nothing was removed: the dates are frozen in `legacy/rules5_orders.rs` and `rules5_motions.rs`.
 
-## What stays open
+## Three holes that it left
 
-- A stop cannot be withdrawn, so cancelling one does not end a copy that a block holds.
-- `cancel --nonce N` at a node that never saw the order cannot know what to withdraw.
+| Hole | Cause |
+| --- | --- |
+| An order of a lost block counted again for an hour after a restart | The counters went back with the state |
+| A cancelled stop still counted | A stop had no withdrawal |
+| `cancel --nonce` at a node that never saw the order spared a copy | The command, and not the ledger, withdrew what a block held |
+
+The basis already had the signer's cancels, but was judged only on arrival. Now an approval is judged again whenever it is counted: it stands only in its term, and only until its signer's next cancel.
+The term includes the timeline. No signed byte has changed, and so no client.
+
+| Option | Verdict |
+| --- | --- |
+| The timeline only in the term's number | Ends late copies, but an approval whose withdrawal was lost would stand again |
+| A row that a restart writes | A restart from before the move to rules 6 could not write it |
+| A new action that withdraws a stop | Another wire form, which would leave the third hole |
+| A cancel that names its order | Its sender may have only the nonce |
+| The count of cancels inside each stored approval | Three stored forms of rules 5 would change |
+| **That count in a row beside it, written only if it is not 0** | Chosen. Rules 5 write nothing, and their approvals are right after the move |
+
+We first assumed that a block's transactions belong to the epoch that it begins. The handover runs after them, so a lost order would have counted in the new timeline's very first block, which is
+where a pool's leftovers go. The timeline is now set before them.
+
+The stories in `intentions.rs` had copied the command's withdrawal. Without it they failed on an upgrade, and now pass.
+
+It costs an officer their pending approvals when they cancel an unused nonce for another reason, such as a stuck payment. Every restart costs the board its pending approvals and a running upgrade.

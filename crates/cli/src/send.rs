@@ -185,10 +185,15 @@ impl<'a> Session<'a> {
 
     /// Signs and sends `action`, and follows it as far as `--wait` says.
     pub(crate) async fn send(&self, action: Action) -> anyhow::Result<TransactionInfo> {
-        self.send_until(self.client.sign(&self.signer, action).await?, self.args.wait).await
+        self.send_signed(self.client.sign(&self.signer, action).await?).await
     }
 
-    /// The same for a transaction that is already signed, as far as `until`.
+    /// The same for a transaction that is already signed.
+    pub(crate) async fn send_signed(&self, signed: Transaction) -> anyhow::Result<TransactionInfo> {
+        self.send_until(signed, self.args.wait).await
+    }
+
+    /// The same, as far as `until`.
     pub(crate) async fn send_until(
         &self,
         transaction: Transaction,

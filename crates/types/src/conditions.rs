@@ -3,8 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// How far ahead an order's expiry may lie. A chain that is restored from a backup counts its turns again,
-/// so an order from before must not last.
+/// How far ahead an order's expiry may lie. No node can hold one back for longer.
 pub const ORDER_LIFE_MS: u64 = 3_600_000;
 
 /// What the signer of an [order](crate::Action::is_order) had seen. It counts only while all three still hold.
@@ -15,7 +14,7 @@ pub const ORDER_LIFE_MS: u64 = 3_600_000;
 pub struct Basis {
     /// Rises with each of the signer's orders, withdrawals and cancels that bear on this one.
     pub turn: u32,
-    /// Stands for the contract's authority, and changes whenever that does.
+    /// Stands for the contract's authority, and changes with that and with the chain's timeline.
     #[serde(with = "crate::json_number")]
     pub term: u64,
     /// How often the order's subject has been changed.

@@ -49,16 +49,11 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
     if order.is_some() {
         session.wait_for_a_block();
     }
-    let end_copies = async || match &order {
-        Some(order) => order.end_copies(&session).await,
-        None => Ok(()),
-    };
-    match used {
-        Ok(NonceUse::By(user)) if is_void(&client, &user, nonce).await => {
-            end_copies().await?;
-            return report_earlier(&session, nonce, &user, global).await;
-        }
-        Ok(NonceUse::By(user)) => refuse_if_ended(&user)?,
+    match &used {
+        Ok(NonceUse::By(user)) => match settle_used(&session, (id, nonce), user, global).await {
+            Some(settled) => return settled,
+            None => refuse_if_ended(user)?,
+        },
         Ok(NonceUse::Forgotten) => bail!(
             "it is too late to cancel: nonce {nonce} was used before this node's history begins"
         ),
@@ -69,16 +64,41 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
     if cancel.failure.is_some()
         && let Ok(NonceUse::By(user)) = client.nonce_use(cancel.sender, nonce).await
     {
-        if is_void(&client, &user, nonce).await {
-            end_copies().await?;
-            return report_earlier(&session, nonce, &user, global).await;
+        if let Some(settled) = settle_used(&session, (id, nonce), &user, global).await {
+            return settled;
         }
         ended = refuse_if_ended(&user);
     }
-    if cancel.failure.is_none() {
-        end_copies().await?;
+    if let (None, Some(order)) = (&cancel.failure, order) {
+        order.end_copies(&session).await?;
     }
     ended.and(report(&session, nonce, &cancel))
+}
+
+/// Ends the command if `user`, which has used `nonce`, has had no effect that is beyond recall.
+async fn settle_used(
+    session: &Session<'_>,
+    (id, nonce): (Option<TxId>, Nonce),
+    user: &TransactionInfo,
+    global: &Global,
+) -> Option<anyhow::Result<()>> {
+    let client = session.client.allow_stale().with_patience(LOOK_PATIENCE);
+    let id = id.unwrap_or(user.id);
+    let order = Order::look_up(&client, Some(id)).await;
+    if let Some(order) = order.as_ref().filter(|_| id == user.id)
+        && let Some(cancel) = order.withdraw_stop(session).await.transpose()
+    {
+        return Some(cancel.and_then(|cancel| report(session, nonce, &cancel)));
+    }
+    if !is_void(&client, user, nonce).await {
+        return None;
+    }
+    if let Some(order) = order
+        && let Err(error) = order.end_copies(session).await
+    {
+        return Some(Err(error));
+    }
+    Some(report_earlier(session, nonce, user, global).await)
 }
 
 /// The nonce of a transaction of `sender`'s, by the node's word or by this machine's own note.

@@ -209,6 +209,10 @@ impl Ledger {
     ) -> Result<(State, Outcome)> {
         let mut block = begun.at(time)?;
         let (rulebook, procedures) = (block.world.rulebook, block.procedures);
+        // The epoch ends after the transactions, but none of them may count as the old timeline's.
+        if let Some(restart) = handover.and_then(Handover::restart) {
+            block.world.timeline = restart.timeline();
+        }
         let known = transactions.into_iter().filter(|it| rulebook.has_form(it.body()));
         (procedures.finish)(&mut block, &(procedures.order)(known.collect()))?;
         handover.map_or(Ok(()), |handover| block.world.hand_over(handover))?;

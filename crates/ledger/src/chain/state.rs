@@ -245,11 +245,9 @@ impl State {
         let Some(row) = world.contracts.get(address.0)?.cloned() else { return Ok(None) };
         let (authority, stand) = (world.authority(address)?, world.approvals_stand(address)?);
         let upgraders = row.traits.is_upgradable.then(|| world.deciders(authority)).transpose()?;
+        let mut approvals = world.upgrade_approvals(address)?;
         let upgraders = upgraders.map(|board| {
-            let counts = |it: &Approval| {
-                stand && board.members.contains(&it.member) && world.time <= it.until
-            };
-            let approvals = row.traits.approvals.iter().copied().filter(counts).collect();
+            approvals.retain(|it| stand && board.members.contains(&it.member));
             (board, approvals)
         });
         Ok(Some(Contract {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, TxId};
+use marrowgate_types::{Address, Hash, TxId};
 
 use crate::engine::block::Block;
 use crate::failure::BadReservation;
@@ -72,10 +72,16 @@ impl Block {
         if live.is_none_or(|live| live.call.id != computation) {
             return Ok(Err(Cause::NotOpen));
         }
-        let has_terms = self.world.rulebook.has_terms;
-        let live = self.world.schedule.live(contract)?;
-        live.stoppers.retain(|it| *it != sender && (has_terms || members.contains(it)));
+        let (has_terms, name) = (self.world.rulebook.has_terms, Hash(computation.0));
+        let (live, guardians) = (self.world.schedule.live(contract)?, &mut self.world.guardians);
+        for other in std::mem::take(&mut live.stoppers) {
+            let is_seated = has_terms || members.contains(&other);
+            if other != sender && is_seated && !guardians.is_cancelled(other, name)? {
+                live.stoppers.push(other);
+            }
+        }
         live.stoppers.push(sender);
+        guardians.note_approval(sender, name)?;
         let approvals = u8::try_from(live.stoppers.len()).expect("it ends at its threshold");
         if approvals >= threshold {
             let (caller, nonce) = (live.call.sender, live.call.nonce);

@@ -128,6 +128,7 @@ impl Block {
             if !is_invitation {
                 guardians.choose(motion, officer)?;
             }
+            guardians.note_approval(officer, motion.id())?;
             let mark = Mark::new(pending.term, guardians.revocations(sponsor, officer)?);
             pending.approvals.retain(|it| it.0 != officer);
             pending.approvals.push((officer, mark));

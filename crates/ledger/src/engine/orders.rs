@@ -3,7 +3,8 @@
 //! A node can hold a transaction for any time, and its signer may meanwhile have sent it again and then thought
 //! better of it. So an order names its [`Basis`], and counts only if nothing that bears on it has happened since.
 //! It then raises its signer's turn, which ends every copy and every earlier order about its subject.
-//! A withdrawal names nothing, and always counts.
+//! A withdrawal names nothing, and always counts. The cancel of an unused nonce is a withdrawal of all its signer's
+//! orders, on their way or recorded, since the ledger cannot know which one had that nonce.
 //!
 //! Sending an upgrade records an ordinary approval, which is counted when the upgrade begins. So whatever ends
 //! an approval also ends an upgrade that waits.
@@ -64,6 +65,17 @@ pub(super) const ORDERS: Orders = Orders {
 };
 
 impl World {
+    /// The approvals of a contract's upgrades that have neither expired nor been cancelled.
+    pub(crate) fn upgrade_approvals(&mut self, contract: Address) -> Result<Vec<Approval>> {
+        let mut standing = Vec::new();
+        for it in self.contract(contract)?.traits.approvals.clone() {
+            if self.time <= it.until && !self.guardians.is_cancelled(it.member, it.digest)? {
+                standing.push(it);
+            }
+        }
+        Ok(standing)
+    }
+
     /// What `action` must name if a block holds it now, unless it is no order.
     pub(crate) fn basis(&mut self, signer: Address, action: &Action) -> Result<Option<Basis>> {
         let subject = OrderSubject::of(action).filter(|_| action.is_order());
@@ -116,6 +128,7 @@ fn approve_upgrade(
         return Ok(Err(cause));
     }
     let until = block.world.time.after_ms(APPROVAL_MS);
+    digest.map_or(Ok(()), |digest| block.world.guardians.note_approval(member, digest))?;
     let approvals = &mut block.world.contract_mut(contract)?.traits.approvals;
     approvals.retain(|it| it.member != member);
     approvals.extend(digest.map(|digest| Approval { member, digest, until }));
@@ -146,12 +159,11 @@ fn begin_upgrade(
         return Ok(Err(Cause::Overtaken));
     }
     let (digest, change): (Hash, Change) = decode(stored)?;
-    let (now, row) = (block.world.time, block.world.contract(call.contract)?);
-    if change.replaces != row.code.hash {
+    if change.replaces != block.world.contract(call.contract)?.code.hash {
         return refusal(BadUpgrade::Superseded);
     }
-    let own = row.traits.approvals.iter().find(|it| it.member == call.sender);
-    if own.is_none_or(|it| it.digest != digest || now > it.until) {
+    let approvals = block.world.upgrade_approvals(call.contract)?;
+    if !approvals.iter().any(|it| (it.member, it.digest) == (call.sender, digest)) {
         return Ok(Err(Cause::Overtaken));
     }
     Ok(block.count_approvals(call, board, digest)?.map(|()| change))

@@ -94,12 +94,8 @@ impl Block {
         board: &Board,
         digest: Hash,
     ) -> Result<Verdict> {
-        let (now, row) = (self.world.time, self.world.contract(contract)?);
-        let others = row.traits.approvals.iter().filter(|it| {
-            it.digest == digest
-                && now <= it.until
-                && it.member != sender
-                && board.members.contains(&it.member)
+        let others = self.world.upgrade_approvals(contract)?.into_iter().filter(|it| {
+            it.digest == digest && it.member != sender && board.members.contains(&it.member)
         });
         let (approvals, threshold) =
             (u8::try_from(1 + others.count()).unwrap_or(u8::MAX), board.threshold);

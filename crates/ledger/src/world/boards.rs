@@ -1,8 +1,8 @@
 //! Who holds a contract's authority, and for how long they have.
 //!
-//! A *term* lasts from one change of an authority's holder, members or threshold to the next. Every
-//! approval that the ledger counts belongs to one term. No term of a watched board comes twice, even if the
-//! board itself returns.
+//! A *term* lasts from one change of an authority's holder, members or threshold to the next. From rules 6
+//! on, a restart of the chain ends it too, since that may have lost a withdrawal. Every approval that the ledger
+//! counts belongs to one term. No term of a watched board comes twice, even if the board itself returns.
 //!
 //! A board lies in a contract's storage, so the ledger compares it before and after each call that
 //! lands there. That is done for the board which the contract itself declares, and for each *lent*
@@ -10,7 +10,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Tree;
-use marrowgate_types::{APPROVAL_MS, Address, Hash, Timestamp, encode, json_number};
+use marrowgate_types::{APPROVAL_MS, Address, Hash, Timeline, Timestamp, encode, json_number};
 
 use crate::Result;
 use crate::world::World;
@@ -31,16 +31,16 @@ pub(crate) struct Term {
     /// The changes that the contract has counted, those that its authority's holder has, and those
     /// of that holder's board.
     counts: [u64; 3],
-    /// The members and threshold of a board whose changes nobody counts.
-    unwatched: Option<Hash>,
+    /// What nobody counts: the members and threshold of an unwatched board, and a timeline after the first.
+    uncounted: Option<Hash>,
     began: Timestamp,
 }
 
 impl Term {
     /// A number that differs from those of the terms just before it.
     pub(crate) fn number(self) -> u64 {
-        let unwatched = self.unwatched.map_or(0, |it| u64::from_be_bytes(it.0.as_chunks().0[0]));
-        self.counts.into_iter().fold(unwatched, u64::wrapping_add)
+        let uncounted = self.uncounted.map_or(0, |it| u64::from_be_bytes(it.0.as_chunks().0[0]));
+        self.counts.into_iter().fold(uncounted, u64::wrapping_add)
     }
 
     /// Whether what was `signed` then counts in this term. Whoever decides alone adds their word to
@@ -187,21 +187,24 @@ impl World {
     pub(crate) fn term(&mut self, contract: Address) -> Result<Option<Term>> {
         let holder = self.authority(contract)?.filter(|_| self.rulebook.has_terms);
         let Some(holder) = holder else { return Ok(None) };
-        let (mut of_board, mut unwatched) = (Changes::default(), None);
+        let (mut of_board, mut uncounted) = (Changes::default(), None);
         if let Some((Some(keeper), place)) = self.board_place(holder)? {
             let row = self.contract_mut(keeper)?;
             if let Some(changes) = row.watch(&place) {
                 of_board = changes;
             } else {
                 let Board { members, threshold, .. } = place.read(&row.storage)?;
-                unwatched = Some(Hash::of(&encode(&(members, threshold))));
+                uncounted = Some(Hash::of(&encode(&(members, threshold))));
             }
+        }
+        if self.rulebook.has_conditions && self.timeline != Timeline::FIRST {
+            uncounted = Some(Hash::of(&encode(&(uncounted, self.timeline))));
         }
         let of_holder = self.contracts.get(holder.0)?.map(ContractRow::handovers);
         let all = [self.contract(contract)?.handovers(), of_holder.unwrap_or_default(), of_board];
         let first = self.guardians.last_move()?.map_or(Timestamp::ZERO, |it| it.time.after_ms(1));
         let began = all.iter().fold(first, |began, it| began.max(it.last));
-        Ok(Some(Term { counts: all.map(|it| it.count), unwatched, began }))
+        Ok(Some(Term { counts: all.map(|it| it.count), uncounted, began }))
     }
 
     /// What a basis names as that term. It covers the board, whose changes before its first order nobody has

@@ -31,7 +31,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use marrowgate_proof::layout::ROOT_KEY;
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, Epochs, Genesis, Height, Nonce, Rules, Timestamp, TxId};
+use marrowgate_types::{Address, Epochs, Genesis, Height, Nonce, Rules, Timeline, Timestamp, TxId};
 
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::world::accounts::Accounts;
@@ -98,6 +98,8 @@ pub(crate) struct World {
     pub(crate) charter: Arc<Charter>,
     /// Those of this branch, up to that of the next block.
     pub(crate) epochs: Epochs,
+    /// That of those epochs, or the one that the block under way begins.
+    pub(crate) timeline: Timeline,
     pub(crate) facts: Facts,
     pub(crate) paid: Paid,
     pub(crate) height: Height,
@@ -163,10 +165,12 @@ impl World {
         let namesakes = rulebook.sets_namesakes_aside.then(|| tree(Link::Namesakes));
         let mut rows = Rows::new(tree(Link::Accounts)?, namesakes.transpose()?);
         rows.keeps_members_together = rulebook.has_members;
+        let epochs = facts.epochs(&epochs)?;
         Ok(Self {
             rulebook,
             charter: Arc::new(charter),
-            epochs: facts.epochs(&epochs)?,
+            timeline: epochs.committee().timeline(),
+            epochs,
             facts,
             paid: Paid(tree(Link::Paid)?),
             height,

@@ -69,6 +69,8 @@ pub(crate) enum Counter {
     Cancels(Address),
     /// A signer's cancels of the waiting upgrade that has this digest.
     CancelsOf(Address, Hash),
+    /// A signer's [`Self::Cancels`] when they last approved the upgrade, the stop or the motion of this name.
+    CancelsBefore(Address, Hash),
 }
 
 impl Counter {
@@ -80,6 +82,22 @@ impl Counter {
 impl Guardians {
     pub(crate) fn counter(&mut self, counter: Counter) -> Result<u32> {
         self.count(counter.key())
+    }
+
+    /// Notes that `signer` approves something, which an upgrade's digest, a computation's id or a motion's `name`s.
+    pub(crate) fn note_approval(&mut self, signer: Address, name: Hash) -> Result<()> {
+        // Before rules 6 the count stays 0, and nothing is written.
+        if self.is_cancelled(signer, name)? {
+            let count = Decision::Count(self.counter(Counter::Cancels(signer))?);
+            self.0.set(Counter::CancelsBefore(signer, name).key(), Some(count));
+        }
+        Ok(())
+    }
+
+    /// Whether `signer` has cancelled an unused nonce since that approval. It may have been a copy's.
+    pub(crate) fn is_cancelled(&mut self, signer: Address, name: Hash) -> Result<bool> {
+        let cancels = self.counter(Counter::Cancels(signer))?;
+        Ok(cancels != 0 && cancels != self.counter(Counter::CancelsBefore(signer, name))?)
     }
 
     pub(crate) fn raise(&mut self, counter: Counter) -> Result<()> {

@@ -167,11 +167,13 @@ impl Guardians {
         counted.try_for_each(|&(officer, _)| self.revoke(order, officer, 1))
     }
 
-    /// Those who have approved a motion, and have not revoked its order since.
+    /// Those who have approved a motion, and have not revoked its order or cancelled since.
     pub(crate) fn approvers(&mut self, pending: &Pending) -> Result<Vec<Address>> {
         let (order, mut approvers) = (OrderId::of(&pending.motion), Vec::new());
+        let id = pending.motion.id();
         for &(officer, mark) in &pending.approvals {
-            let stands = self.last_revocation(order, officer)? <= mark.revocations();
+            let stands = self.last_revocation(order, officer)? <= mark.revocations()
+                && !self.is_cancelled(officer, id)?;
             approvers.extend(stands.then_some(officer));
         }
         Ok(approvers)

@@ -264,17 +264,15 @@ impl Story {
             .cloned()
     }
 
-    /// As the command does, it withdraws the approval too if a copy has left one.
     fn cancel(&mut self, target: &Signed) -> Checked {
         let intent = Intent { wish: Wish::Withdraw, ..target.intent };
         let nonce = target.transaction.body().nonce;
         let transaction = self.transaction(intent.officer, Action::Cancel { nonce });
         let is_waiting = self.coop.chain.receipt(target.transaction.id()).is_some();
         let is_done = self.deliver(&[Signed { intent, at: self.clock, transaction }])?;
-        match is_done && !is_waiting && self.action(intent).1 {
-            true => self.send(intent, false),
-            false => Ok(()),
-        }
+        // Under rules 5 the command withdraws the approval too, if a copy has left one.
+        let is_left = self.coop.chain.rules() == Rules::FIFTH && self.action(intent).1;
+        if is_done && !is_waiting && is_left { self.send(intent, false) } else { Ok(()) }
     }
 
     fn lock_or_unlock(&mut self) -> Checked {

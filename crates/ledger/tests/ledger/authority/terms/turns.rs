@@ -1,7 +1,7 @@
 //! What an order must name under rules 6, and what becomes of those of rules 5 at the move.
 
 use marrowgate_ledger::Refusal;
-use marrowgate_types::{Conditions, ORDER_LIFE_MS};
+use marrowgate_types::{BlockHash, BlockRef, Conditions, ORDER_LIFE_MS, Restart, Round};
 
 use super::late::{both_say, lock};
 use super::*;
@@ -96,6 +96,104 @@ fn a_held_stop_ends_with_a_cancel_or_a_new_board() {
         }
         assert_eq!(ends(&mut coop, held), (change > 0).then_some(Cause::Overtaken));
     }
+}
+
+/// Makes the first block of a new timeline.
+fn restart(coop: &mut Coop, card: u8, transactions: &[Transaction]) {
+    let state = coop.chain.state().clone();
+    let (round, hash) = (Round::first_of(state.epoch().number), BlockHash::ZERO);
+    let restart = Restart {
+        base: BlockRef { round, height: state.height(), hash, state_root: state.root() },
+        time: state.time(),
+        parent: state.epoch().committee.hash(),
+        leavers: Vec::new(),
+        cards: vec![(alice(), Hash([card; 32]))],
+        sound: Vec::new(),
+        neighbours: Vec::new(),
+    };
+    let (ledger, time) = (state.ledger(), state.next_slot_start());
+    let (begun, handover) = (ledger.begin_block(&state).unwrap(), restart.into_handover());
+    coop.chain.adopt(ledger.finish_with(&begun, time, Some(&handover), transactions).unwrap());
+}
+
+/// For an upgrade, a stop and a motion: a chain, Ann's order, and Ben's, which would carry it out.
+fn each_kind() -> [(Coop, Action, Action); 3] {
+    let (coop, mut locked) = (Coop::under(Rules::CURRENT), Coop::under(Rules::CURRENT));
+    let ([approving, upgrade], stop) = (coop.upgrading(script()), lock(&mut locked));
+    let approval = coop.sign(ANN, &coop.motion(new_key()));
+    [
+        (coop.clone(), approving, upgrade),
+        (locked, stop.clone(), stop),
+        (coop, approval.clone(), approval),
+    ]
+}
+
+fn is_carried_out(coop: &mut Coop, officer: u64, order: &Action) -> bool {
+    match coop.act(officer, order.clone()) {
+        Ok(Kind::Guard(receipt)) => receipt.is_done,
+        Ok(Kind::Stop { approvals, threshold, .. }) => approvals >= threshold,
+        outcome => outcome.is_ok(),
+    }
+}
+
+#[test]
+fn an_order_of_a_lost_block_counts_in_no_block_of_another_timeline() {
+    for (base, order, _) in each_kind() {
+        let mut rival = base.clone();
+        restart(&mut rival, 1, &[]);
+        for mut lost in [base.clone(), rival] {
+            let sent = lost.dated(ANN, order.clone());
+            assert_eq!(ends(&mut lost, sent.clone()), None);
+
+            let (mut at_once, mut later) = (base.clone(), base.clone());
+            restart(&mut at_once, 2, std::slice::from_ref(&sent));
+            assert_eq!(*cause(at_once.chain.receipt(sent.id()).unwrap()), Cause::Overtaken);
+            restart(&mut later, 2, &[]);
+            assert_eq!(ends(&mut later, sent), Some(Cause::Overtaken));
+            later.act(ANN, order.clone()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_restart_ends_the_approvals_whose_withdrawal_it_may_have_lost() {
+    for (mut coop, first, last) in each_kind() {
+        coop.act(ANN, first).unwrap();
+        assert!(is_carried_out(&mut coop.clone(), BEN, &last));
+        restart(&mut coop, 1, &[]);
+        assert!(!is_carried_out(&mut coop, BEN, &last), "{last:?}");
+    }
+}
+
+#[test]
+fn the_cancel_of_an_unused_nonce_ends_a_copy_that_a_block_holds_until_it_is_given_again() {
+    for (mut coop, first, last) in each_kind() {
+        let [copy, unseen] = [(); 2].map(|()| coop.dated(ANN, first.clone()));
+        assert_eq!(ends(&mut coop, copy), None);
+        coop.act(CAT, cancel_of(&unseen)).unwrap();
+        assert!(is_carried_out(&mut coop.clone(), BEN, &last), "another's cancel has ended it");
+
+        coop.act(ANN, cancel_of(&unseen)).unwrap();
+        assert!(!is_carried_out(&mut coop.clone(), BEN, &last), "{last:?}");
+        let listed = coop.chain.state().contract(coop.fund).unwrap().unwrap().upgraders;
+        assert_eq!(listed.unwrap().1, []);
+
+        coop.act(ANN, first).unwrap();
+        assert!(is_carried_out(&mut coop, BEN, &last), "{last:?}");
+    }
+}
+
+#[test]
+fn the_cancel_of_an_unused_nonce_ends_its_signers_waiting_upgrade() {
+    let mut coop = Coop::under(Rules::CURRENT);
+    let ([approving, upgrade], stop) = (coop.upgrading(script()), lock(&mut coop));
+    coop.act(ANN, approving).unwrap();
+    let [copy, unseen] = [(); 2].map(|()| coop.dated(BEN, upgrade.clone()));
+    let copy = coop.chain.submit(copy);
+    coop.chain.block();
+    coop.act(BEN, cancel_of(&unseen)).unwrap();
+    both_say(&mut coop, &stop);
+    assert_eq!(*cause(&coop.chain.wait(copy)), Cause::Overtaken);
 }
 
 #[test]
