@@ -271,8 +271,7 @@ export class Client {
     transaction: api.Transaction,
     options: WaitOptions = {},
   ): Promise<api.TransactionInfo> {
-    const sent = copy(transaction);
-    return this.#delivery.watch(await this.submit(sent, options.signal), options, sent);
+    return this.#delivery.send(copy(transaction), options);
   }
 
   /**

@@ -57,6 +57,21 @@ export function transactionPath(id: Hex): string {
   return `/v1/transactions/${id}`;
 }
 
+function hasEnded({ status, final }: TransactionInfo, level: Level): boolean {
+  return (status === "succeeded" || status === "failed") && (final || level === "confirmed");
+}
+
+/** Makes a request that the node holds for up to `holdMs`, if the page has a connection to spare. */
+async function holding<T>(until: Level, holdMs: number, ask: (request: Request) => Promise<T>) {
+  if (holds.free === 0) return await ask({ query: LATEST });
+  holds.free -= 1;
+  try {
+    return await ask({ query: { ...LATEST, until, hold_ms: holdMs }, holdMs });
+  } finally {
+    holds.free += 1;
+  }
+}
+
 export class Delivery {
   readonly #http: Transport;
   readonly #funds: Funds;
@@ -72,6 +87,26 @@ export class Delivery {
 
   async submit(transaction: Transaction, signal?: AbortSignal): Promise<Hex> {
     const id = transactionId(transaction);
+    await this.#deliver(id, transaction, signal);
+    return id;
+  }
+
+  /** Submits in a request that the node holds, and usually answers with the last status. */
+  async send(transaction: Transaction, options: WaitOptions): Promise<TransactionInfo> {
+    const [id, { level = "final", signal, onProgress }] = [transactionId(transaction), options];
+    const info = await this.#deliver(id, transaction, signal, level);
+    if (info?.final) this.#settle(info);
+    if (info && hasEnded(info, level)) return info;
+    try {
+      if (info) onProgress?.(info);
+    } catch (error) {
+      throw new OutcomeUnknown(id, error);
+    }
+    return this.watch(id, options, transaction);
+  }
+
+  async #deliver(id: Hex, transaction: Transaction, signal?: AbortSignal, until?: Level) {
+    let info: TransactionInfo | null = null;
     const copies = this.#copies(id);
     if (copies.count === 0) {
       const fault = await this.#fault(id, transaction, signal);
@@ -82,7 +117,7 @@ export class Delivery {
     const leftInTime = Number(transaction.expires ?? 0) >= Date.now();
     copies.count += 1;
     try {
-      await this.#post(id, transaction, doubts, signal);
+      info = await this.#post(id, transaction, { doubts, signal }, until);
     } catch (error) {
       // A proxy may have left a copy at a node in time, and a block charges for that.
       if (leftInTime && error instanceof Refused && error.code === "expired") doubts.count += 1;
@@ -100,7 +135,7 @@ export class Delivery {
       if ((await this.#winner(id, transaction, signal)) !== id) throw error;
     }
     copies.acknowledged ??= transaction;
-    return id;
+    return info;
   }
 
   /**
@@ -124,8 +159,7 @@ export class Delivery {
       try {
         info = await this.#look(path, level, holdMs, signal);
         if (info?.final) this.#settle(info);
-        const ended = info?.status === "succeeded" || info?.status === "failed";
-        if (info && ended && (info.final || level === "confirmed")) return info;
+        if (info && hasEnded(info, level)) return info;
         if (info) onProgress?.(info);
         else if (!resend && performance.now() - lastKnown > this.#http.policy.patienceMs) {
           await this.#requireWholeHistory(signal);
@@ -189,16 +223,10 @@ export class Delivery {
   }
 
   /** The status, as soon as a block of the level `until` changes it, or else after `holdMs`. */
-  async #look(path: string, until: Level, holdMs: number, signal?: AbortSignal) {
-    const ask = (request: Request) =>
-      unlessNotFound(this.#http.request<TransactionInfo>(path, { ...request, signal }));
-    if (holds.free === 0) return await ask({ query: LATEST });
-    holds.free -= 1;
-    try {
-      return await ask({ query: { ...LATEST, until, hold_ms: holdMs }, holdMs });
-    } finally {
-      holds.free += 1;
-    }
+  #look(path: string, until: Level, holdMs: number, signal?: AbortSignal) {
+    return holding(until, holdMs, (request) =>
+      unlessNotFound(this.#http.request<TransactionInfo>(path, { ...request, signal })),
+    );
   }
 
   async #requireWholeHistory(signal?: AbortSignal): Promise<void> {
@@ -234,10 +262,15 @@ export class Delivery {
     }
   }
 
-  async #post(id: Hex, body: Transaction, doubts: { count: number }, signal?: AbortSignal) {
-    type Reply = { transactions?: { id?: Hex }[] };
-    const reply = await this.#http.request<Reply>("/v1/transactions", { body, signal, doubts });
-    if (reply.transactions?.[0]?.id !== id) throw new Unreachable("the reply is not a node's");
+  /** Gives a status if `until` asks for one. A node of 0.5.0 ignores that, and gives a verdict. */
+  async #post(id: Hex, body: Transaction, request: Request, until?: Level) {
+    type Reply = TransactionInfo | { transactions?: { id?: Hex }[] };
+    const ask = (held: Request) =>
+      this.#http.request<Reply>("/v1/transactions", { ...request, ...held, body });
+    const reply = await (until ? holding(until, HOLD_MS, ask) : ask({}));
+    const [info, told] = "status" in reply ? [reply, reply] : [null, reply.transactions?.[0]];
+    if (told?.id !== id) throw new Unreachable("the reply is not a node's");
+    return info;
   }
 
   /** The transaction that has used the nonce for good. Until that is final, a fork may free it. */

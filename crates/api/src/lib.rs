@@ -50,8 +50,8 @@ pub use status::{
 };
 pub use storage::StoragePage;
 pub use submit::{
-    BasisRequest, JsonAction, JsonTransaction, OrderTerms, SignedTransaction, Submitted,
-    SubmittedTransaction, Verdict,
+    BasisRequest, JsonAction, JsonTransaction, OrderTerms, SignedTransaction, StatusOrVerdict,
+    SubmitReply, Submitted, SubmittedTransaction, Verdict,
 };
 
 /// The media type of a borsh request or reply.

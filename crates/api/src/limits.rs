@@ -16,7 +16,7 @@ pub const PAGE_ENTRIES: usize = 1_000;
 pub const ACTIVITY_BLOCKS: usize = 128;
 /// Addresses that one event stream asks for.
 pub const STREAM_ADDRESSES: usize = 64;
-/// The longest that a node holds a request for a transaction's status.
+/// The longest that a node holds a request with `until`.
 pub const HOLD_MS: u64 = 5_000;
 /// The time between the beats of a stream that asks for them.
 pub const BEAT_MS: u64 = 250;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Bytes, Problem, schema};
+use crate::{Bytes, Problem, TransactionInfo, schema};
 
 /// A signed transaction. The signature covers its id, which is the hash of its borsh form.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -411,6 +411,28 @@ pub struct Submitted {
     pub height: Height,
     /// A verdict for each, in the order sent.
     pub transactions: Vec<SubmittedTransaction>,
+}
+
+/// What came of one transaction in a list that was sent with `until`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum StatusOrVerdict {
+    /// The node took it, or a block holds it.
+    Status(Box<TransactionInfo>),
+    /// It is `refused` or `unknown`.
+    Verdict(SubmittedTransaction),
+}
+
+/// Any JSON reply to sending transactions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum SubmitReply {
+    /// To a list with `until`, in the order sent.
+    Statuses(Vec<StatusOrVerdict>),
+    /// To a lone transaction with `until`.
+    Status(Box<TransactionInfo>),
+    /// Without `until`, or from a node of 0.5.0, which ignores it.
+    Verdicts(Submitted),
 }
 
 #[cfg(test)]

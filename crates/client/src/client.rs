@@ -204,7 +204,11 @@ impl Client {
 
     /// The same for one request, whose first try counts too: a paused node fails it only slowly.
     pub(crate) fn backoff_from_now(&self) -> Backoff {
-        Backoff { failing_since: Some(Instant::now()), ..self.backoff() }
+        self.backoff_from(Instant::now())
+    }
+
+    pub(crate) fn backoff_from(&self, start: Instant) -> Backoff {
+        Backoff { failing_since: Some(start), ..self.backoff() }
     }
 
     /// Repeats `attempt` with growing pauses, while its error is temporary and patience lasts.

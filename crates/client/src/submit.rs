@@ -7,12 +7,15 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use marrowgate_api::{ErrorCode, Problem, Verdict};
+use marrowgate_api::{
+    ErrorCode, Level, Problem, StatusOrVerdict, SubmitReply, TransactionInfo, Verdict,
+};
 use marrowgate_types::{Transaction, TxId};
 use tokio::time::{Instant, sleep};
 
 use crate::transport::{Request, SUBMIT, Tried};
-use crate::{Client, Error, NonceUse, Refusal, Result};
+use crate::wait::HOLD;
+use crate::{Client, Error, NonceUse, Refusal, Result, Wait};
 
 /// How many of the latest transactions a client remembers having sent.
 const MAX_REMEMBERED: usize = 65_536;
@@ -107,6 +110,30 @@ impl Client {
         self.one_each(self.decode_binary(&reply?)?, sent)
     }
 
+    /// The verdict in the reply to a held submission of `id`. A node of 0.5.0 gives no `status` with it.
+    fn held_verdict(
+        &self,
+        reply: Result<Bytes>,
+        id: TxId,
+        status: &mut Option<TransactionInfo>,
+    ) -> Result<Vec<Verdict>> {
+        let entries = match self.decode_json(&reply?)? {
+            SubmitReply::Statuses(entries) => entries,
+            SubmitReply::Status(info) => vec![StatusOrVerdict::Status(info)],
+            SubmitReply::Verdicts(all) => {
+                all.transactions.into_iter().map(StatusOrVerdict::Verdict).collect()
+            }
+        };
+        Ok(vec![match self.one_each(entries, 1)?.remove(0) {
+            StatusOrVerdict::Verdict(it) => it.verdict,
+            StatusOrVerdict::Status(info) if info.id == id => {
+                *status = Some(*info);
+                Verdict::Accepted
+            }
+            StatusOrVerdict::Status(_) => return Err(self.bad_reply("another id's status")),
+        }])
+    }
+
     /// Returns once the node has all of `transactions` on disk. It waits while the node is full or
     /// down, and stops at the first transaction that is refused for good. The error is
     /// [`Error::OutcomeUnknown`] unless none of them can take effect.
@@ -123,10 +150,35 @@ impl Client {
     pub(crate) async fn submit_chunk(
         &self,
         transactions: &[Transaction],
+        indexes: Vec<usize>,
+        in_doubt: bool,
+    ) -> Result<()> {
+        self.deliver(transactions, indexes, in_doubt, None).await.map(drop)
+    }
+
+    /// Submits one transaction in a request that the node holds until it has a status worth giving.
+    pub(crate) async fn submit_held(
+        &self,
+        transaction: &Transaction,
+        wait: Wait,
+    ) -> Result<Option<TransactionInfo>> {
+        let transactions = std::slice::from_ref(transaction);
+        let client = self.at(Level::Confirmed);
+        let status = client.deliver(transactions, vec![0], false, Some(wait)).await?;
+        if !status.as_ref().is_some_and(|it| it.r#final) {
+            self.nodes.acknowledged.lock().remember(transactions);
+        }
+        Ok(status)
+    }
+
+    async fn deliver(
+        &self,
+        transactions: &[Transaction],
         mut indexes: Vec<usize>,
         mut in_doubt: bool,
-    ) -> Result<()> {
-        let mut backoff = self.backoff_from_now();
+        wait: Option<Wait>,
+    ) -> Result<Option<TransactionInfo>> {
+        let (mut backoff, mut status, mut is_waiting) = (self.backoff_from_now(), None, false);
         if let [one] = transactions
             && !in_doubt
             && !self.nodes.abroad.lock().0.contains(&one.id())
@@ -147,10 +199,17 @@ impl Client {
             let mut offered: Vec<_> = indexes.iter().map(|&index| &transactions[index]).collect();
             offered.truncate(self.nodes.uplink.lock().fitting(&offered));
             let start = Instant::now();
-            let Tried { result, left_a_node } =
-                self.try_fetch_twice(&Request::binary(SUBMIT, &offered)).await;
+            let request = match wait {
+                Some(wait) => Request::held(&offered, wait.level, HOLD),
+                None => Request::binary(SUBMIT, &offered),
+            };
+            let Tried { result, left_a_node } = self.try_fetch_twice(&request).await;
             let shrinks = self.nodes.uplink.lock().note(start.elapsed(), result.is_err());
-            let errors = match self.verdicts(result, offered.len()) {
+            let verdicts = match wait {
+                Some(_) => self.held_verdict(result, offered[0].id(), &mut status),
+                None => self.verdicts(result, offered.len()),
+            };
+            let errors = match verdicts {
                 Ok(verdicts) => keep_refused(transactions, &mut indexes, verdicts),
                 // That is what a node says of a body that did not arrive in time.
                 Err(error) if shrinks && error.code() == Some(ErrorCode::Busy) => {
@@ -166,9 +225,13 @@ impl Client {
             if indexes.len() < before {
                 backoff = self.backoff_from_now();
             }
+            // The node may have taken it and then failed, so from here on this is a wait.
+            if let Some(wait) = wait.filter(|_| in_doubt && !is_waiting) {
+                (backoff, is_waiting) = (self.waiting(wait).backoff_from(start), true);
+            }
             let error = match errors.into_iter().min_by_key(Error::is_temporary) {
                 Some(error) => error,
-                None if indexes.is_empty() => return Ok(()),
+                None if indexes.is_empty() => return Ok(status),
                 None => continue,
             };
             let error = match backoff.after(error) {

@@ -46,18 +46,22 @@ const LOOK_GAP: Duration = Duration::from_secs(2);
 /// What to ask of a node.
 pub(crate) struct Request<'a> {
     route: &'a str,
-    /// The media type of the body and of the reply.
+    /// The media types of the body and of the reply.
     media_type: &'static str,
+    accept: &'static str,
     body: Option<Bytes>,
     /// The time for one that runs a contract.
     run_time: Option<Duration>,
     /// For how long the node may hold it. That comes on top of any limit on the reply's time.
     hold: Duration,
+    /// The level of the block that it is held for.
+    until: Option<Level>,
 }
 
 impl<'a> Request<'a> {
     fn get(route: &'a str, media_type: &'static str) -> Self {
-        Self { route, media_type, body: None, run_time: None, hold: Duration::ZERO }
+        let (accept, hold) = (media_type, Duration::ZERO);
+        Self { route, media_type, accept, body: None, run_time: None, hold, until: None }
     }
 
     fn json(route: &'a str, body: &impl Serialize) -> Self {
@@ -67,6 +71,15 @@ impl<'a> Request<'a> {
 
     pub(crate) fn binary(route: &'a str, body: &(impl BorshSerialize + ?Sized)) -> Self {
         Self { body: Some(encode(body).into()), ..Self::get(route, BINARY) }
+    }
+
+    /// A submission that asks for statuses, which come as JSON.
+    pub(crate) fn held(
+        body: &(impl BorshSerialize + ?Sized),
+        until: Level,
+        hold: Duration,
+    ) -> Self {
+        Self { accept: JSON, hold, until: Some(until), ..Self::binary(SUBMIT, body) }
     }
 }
 
@@ -161,7 +174,7 @@ impl Client {
     }
 
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
-        let Request { route, media_type, ref body, run_time, hold } = *request;
+        let Request { route, media_type, accept, ref body, run_time, hold, until } = *request;
         let (place, http) = match hold {
             Duration::ZERO => self.nodes.place(route == SUBMIT).await,
             _ => (None, &self.nodes.http),
@@ -172,16 +185,16 @@ impl Client {
         let separator = if route.contains('?') { '&' } else { '?' };
         let (demand, lived) =
             (self.nodes.seen.demand(self.allow_stale), self.nodes.seen.lifetime());
-        let url = format!("{route}{separator}at={}&{demand}", self.level);
+        let held = until.map(|until| format!("until={until}&hold_ms={}&", hold.as_millis()));
+        let held = held.unwrap_or_default();
+        let url = format!("{route}{separator}{held}at={}&{demand}", self.level);
         let url = self.nodes.endpoints[node].join(&url);
         let sent = match body {
             Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
             None => http.get(url),
         };
         let timeout = run_time.unwrap_or_else(|| self.reply_time()) + hold;
-        let response = match self
-            .exchange(node, sent.header(ACCEPT, media_type).timeout(timeout))
-            .await
+        let response = match self.exchange(node, sent.header(ACCEPT, accept).timeout(timeout)).await
         {
             Err(Error::Unreachable { url, cause })
                 if body.as_ref().is_some_and(|body| body.len() > PACKET_BYTES)
@@ -329,8 +342,9 @@ impl Client {
         level: Level,
         hold: Duration,
     ) -> Result<Option<TransactionInfo>> {
-        let route = format!("/v1/transactions/{id}?until={level}&hold_ms={}", hold.as_millis());
-        let reply = self.fetch(Request { hold, ..Request::get(&route, JSON) }).await;
+        let route = format!("/v1/transactions/{id}");
+        let reply =
+            self.fetch(Request { hold, until: Some(level), ..Request::get(&route, JSON) }).await;
         unless_unknown(reply.and_then(|reply| self.decode_json(&reply)))
     }
 

@@ -1,9 +1,10 @@
 //! Waiting for transactions to end.
 //!
-//! The answer always comes from asking for the status. For one transaction the node holds that
-//! request until there is news, and for a list block events say when to ask. So a missed event, a fork
-//! switch or a restart of the node costs time and never misleads. Once a transaction may have reached
-//! the node, every error says that its outcome is unknown.
+//! One transaction is sent in a request that the node holds, and usually answers with its last status.
+//! Otherwise the answer comes from asking for the status. For one transaction the node holds that
+//! request too, and for a list block events say when to ask. So a missed event, a fork switch or a
+//! restart of the node costs time and never misleads. Once a transaction may have reached the node,
+//! every error says that its outcome is unknown.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use crate::{Client, Error, Events, Result};
 /// How long a node with a gap in its history may not know an id, before waiting is given up.
 const UNKNOWN_TIME: Duration = Duration::from_secs(30);
 /// How long a node may hold a look at a pending transaction. That covers a slot and its votes.
-const HOLD: Duration = Duration::from_secs(3);
+pub(crate) const HOLD: Duration = Duration::from_secs(3);
 /// Looks begin at least this share of the wait apart, within these bounds. A call that waits or runs
 /// is held no longer, so that its progress shows.
 const LOOK_SHARE: u32 = 16;
@@ -113,7 +114,7 @@ impl<'a> Alarm<'a> {
 
 impl Client {
     /// This client, with the patience that `wait` calls for while the chain stands still.
-    fn waiting(&self, wait: Wait) -> Self {
+    pub(crate) fn waiting(&self, wait: Wait) -> Self {
         let usual = self.patience.saturating_mul(HALT_PATIENCE);
         Self { halt_patience: wait.timeout.map_or(usual, |_| Duration::MAX), ..self.clone() }
     }
@@ -124,11 +125,15 @@ impl Client {
         &self,
         transaction: &Transaction,
         wait: Wait,
-        progress: impl FnMut(&TransactionInfo),
+        mut progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
         let (id, deadline) = (transaction.id(), wait.deadline(self));
         let transactions = std::slice::from_ref(transaction);
-        deadline.run(id, self.submit(transactions)).await?;
+        match deadline.run(id, self.submit_held(transaction, wait)).await? {
+            Some(info) if info.outcome().has_ended_at(wait.level) => return Ok(info),
+            Some(info) => progress(&info),
+            None => {}
+        }
         let ended = deadline
             .run(id, self.waiting(wait).watch(id, transactions, wait.level, progress))
             .await;

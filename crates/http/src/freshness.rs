@@ -100,13 +100,17 @@ impl Freshness {
     }
 
     /// The freshness for a read of the state at `level`.
-    fn at(self, level: Level) -> Self {
+    pub(super) fn at(self, level: Level) -> Self {
         match level {
             Level::Confirmed => self,
             Level::Final => {
                 Self { as_of: self.final_as_of, doubts_finality: self.is_current(moment()), ..self }
             }
         }
+    }
+
+    pub(super) fn height_at(&self, level: Level) -> Height {
+        if level == Level::Final { self.final_height } else { self.height }
     }
 
     fn is_current(&self, now: Moment) -> bool {

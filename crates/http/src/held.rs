@@ -1,17 +1,24 @@
-//! Holding a request for a transaction's status until there is news of it.
+//! Holding a request until a block has news of its transaction.
 //!
-//! One task reads each new block once, and wakes only the requests that it concerns. Waking only says
-//! when to look again, so a missed block or a fork switch costs time and never misleads.
+//! One task reads each new block once, and wakes only the requests that it concerns. It hands over the
+//! receipt of a transaction that has ended. Any other waking only says when to look again, so a missed
+//! block or a fork switch costs time and never misleads.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use marrowgate_api::Level;
+use marrowgate_api::limits::HOLD_MS;
 use marrowgate_index::Snapshot;
+use marrowgate_ledger::Receipt;
 use marrowgate_types::{Height, TxId};
 use parking_lot::Mutex;
+use serde::Deserialize;
 use tokio::sync::{Semaphore, watch};
+use utoipa::IntoParams;
 
+use super::freshness::Freshness;
 use super::reply::Reply;
 use super::{Api, blocks};
 
@@ -19,6 +26,30 @@ use super::{Api, blocks};
 const MAX_BLOCKS: u64 = 16;
 /// One block may wake more requests than the lane for reads has places. So many look at a time.
 const TURNS: usize = 256;
+/// New requests wait for no more than this many of a block's receipts.
+const RECEIPTS_AT_ONCE: usize = 256;
+
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Hold {
+    /// Holds the reply until a block of this level has changed the transaction's status.
+    pub(super) until: Option<Level>,
+    /// The longest time for that. By default, and at most, 5,000.
+    hold_ms: Option<u64>,
+}
+
+impl Hold {
+    pub(super) fn longest(self) -> Duration {
+        Duration::from_millis(self.hold_ms.unwrap_or(HOLD_MS).min(HOLD_MS))
+    }
+}
+
+/// How a transaction ended, in the block at `height` of the `snapshot`'s chain.
+pub(super) struct Ended {
+    pub(super) receipt: Receipt,
+    pub(super) height: Height,
+    pub(super) snapshot: Arc<Snapshot>,
+}
 
 /// The transactions that held requests ask about, by the level that they wait for.
 pub(super) struct Waits {
@@ -27,20 +58,21 @@ pub(super) struct Waits {
     pub(super) turns: Semaphore,
 }
 
-type Bells = Mutex<HashMap<TxId, watch::Sender<()>>>;
+type Bells = Mutex<HashMap<TxId, watch::Sender<Option<Arc<Ended>>>>>;
 
 /// One request's place among the [`Waits`].
 pub(super) struct Listening<'a> {
     bells: &'a Bells,
     id: TxId,
-    bell: Option<watch::Receiver<()>>,
+    bell: Option<watch::Receiver<Option<Arc<Ended>>>>,
 }
 
 impl Listening<'_> {
     /// Returns once a block that may concern the transaction has come since the listening began.
-    pub(super) async fn news(&mut self) {
+    pub(super) async fn news(&mut self) -> Option<Arc<Ended>> {
         let bell = self.bell.as_mut().expect("only dropping takes it");
         bell.changed().await.expect("a bell stays while anyone listens");
+        bell.borrow().clone()
     }
 }
 
@@ -67,7 +99,7 @@ impl Waits {
         }
     }
 
-    /// Call this before looking, so that no block falls between the two.
+    /// Call this before looking or submitting, so that no block falls between the two.
     pub(super) fn listen(&self, id: TxId, level: Level) -> Listening<'_> {
         let bells = self.bells(level);
         let bell = Some(bells.lock().entry(id).or_default().subscribe());
@@ -81,20 +113,25 @@ pub(super) async fn ring<Never>(api: &Arc<Api>, level: Level) -> Never {
     let mut last = None;
     loop {
         let snapshot = latest.borrow_and_update().clone();
-        let now = snapshot.as_ref().map(|it| it.height(level));
+        let now = snapshot.as_ref().map(|it| it.tip(level).block);
         let before = std::mem::replace(&mut last, now);
         if before != now && !bells.lock().is_empty() {
-            let named = match (before, snapshot) {
+            let has_rung = match (before.map(|it| it.height), snapshot) {
                 (Some(after), Some(snapshot))
-                    if (after.0..=after.0 + MAX_BLOCKS).contains(&snapshot.height(level).0) =>
+                    if (after.0 + 1..=after.0 + MAX_BLOCKS).contains(&snapshot.height(level).0) =>
                 {
-                    let read = move |_: &Api, it: &Snapshot| named_after(it, after, level);
-                    api.read_from(snapshot, read).await.ok()
+                    // A reply's headers are to name a height no lower than its block's.
+                    let has_it = |it: &Freshness| it.height_at(level) >= snapshot.height(level);
+                    _ = api.freshness.subscribe().wait_for(has_it).await;
+                    let shared = snapshot.clone();
+                    let read = move |api: &Api, _: &Snapshot| tell(api, &shared, after, level);
+                    api.read_from(snapshot, read).await.is_ok()
                 }
-                _ => None,
+                _ => false,
             };
-            let is_news = |id| named.as_ref().is_none_or(|named| named.contains(id));
-            bells.lock().iter().filter(|it| is_news(it.0)).for_each(|it| it.1.send_replace(()));
+            if !has_rung {
+                bells.lock().values().for_each(|bell| _ = bell.send_replace(None));
+            }
         } else {
             drop(snapshot);
         }
@@ -102,13 +139,24 @@ pub(super) async fn ring<Never>(api: &Arc<Api>, level: Level) -> Never {
     }
 }
 
-/// The transactions that the blocks of `level` above `after` have anything to say about.
-fn named_after(snapshot: &Snapshot, after: Height, level: Level) -> Reply<HashSet<TxId>> {
-    let mut named = HashSet::new();
-    for height in after.0 + 1..=snapshot.height(level).0 {
-        let outcome = &blocks::read(snapshot, Height(height), level)?.outcome;
-        named.extend(outcome.receipts.iter().map(|it| it.id));
-        named.extend(outcome.repeats.iter().map(|it| it.id));
+/// Rings for the transactions that the blocks of `level` above `after` have anything to say about.
+fn tell(api: &Api, snapshot: &Arc<Snapshot>, after: Height, level: Level) -> Reply<()> {
+    let bells = api.waits.bells(level);
+    for height in (after.0 + 1..=snapshot.height(level).0).map(Height) {
+        let outcome = &blocks::read(snapshot, height, level)?.outcome;
+        for receipts in outcome.receipts.chunks(RECEIPTS_AT_ONCE) {
+            let bells = bells.lock();
+            for (receipt, bell) in receipts.iter().filter_map(|it| Some((it, bells.get(&it.id)?))) {
+                let ended =
+                    || Ended { receipt: receipt.clone(), height, snapshot: snapshot.clone() };
+                bell.send_replace(receipt.ended().then(ended).map(Arc::new));
+            }
+        }
+        for repeats in outcome.repeats.chunks(RECEIPTS_AT_ONCE) {
+            let bells = bells.lock();
+            // A repeat may be a copy of one that has just ended, so that receipt stays.
+            repeats.iter().filter_map(|it| bells.get(&it.id)).for_each(|it| it.send_modify(|_| ()));
+        }
     }
-    Ok(named)
+    Ok(())
 }

@@ -20,6 +20,8 @@ use super::reply::{Refused, Reply};
 /// The memory for all request bodies, and for all replies that clients have yet to read.
 const BODY_BYTES: usize = 32 << 20;
 const REPLY_BYTES: usize = 128 << 20;
+/// The same for submissions that wait for their statuses, and for those replies.
+const HELD_BYTES: usize = 256 << 20;
 /// The memory that one view or simulation may work in, and all of them.
 const RUN_BYTES: usize = 256 << 20;
 const ALL_RUNS_BYTES: usize = 320 << 20;
@@ -42,6 +44,7 @@ pub(super) struct Lanes {
     pub(super) long_runs: Lane,
     pub(super) bodies: Budget,
     pub(super) replies: Budget,
+    pub(super) held: Budget,
     pub(super) run_memory: Workspace,
     pub(super) json_memory: Workspace,
 }
@@ -59,6 +62,7 @@ impl Lanes {
             long_runs: Lane::new("running long simulations", threads.div_ceil(4), 8, Kind::Idle),
             bodies: Budget::new("receiving requests", BODY_BYTES),
             replies: Budget::new("sending replies", REPLY_BYTES),
+            held: Budget::new("holding submissions", HELD_BYTES),
             run_memory: Workspace::new(
                 Budget::new("running views and simulations", ALL_RUNS_BYTES),
                 RUN_BYTES,

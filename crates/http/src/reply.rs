@@ -179,6 +179,10 @@ pub(super) fn json(value: &impl Serialize) -> Response {
     Json(value).into_response()
 }
 
+pub(super) fn json_text(text: Vec<u8>) -> Response {
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], text).into_response()
+}
+
 pub(super) fn binary(value: &impl BorshSerialize) -> Response {
     ([(CONTENT_TYPE, BINARY)], encode(value)).into_response()
 }
@@ -206,8 +210,14 @@ fn size_bytes(response: &Response) -> usize {
 }
 
 impl ReplyPermit {
+    pub(super) const NONE: Self = Self(None);
+
     pub(super) fn take(budget: &Budget, bytes: usize) -> Reply<Self> {
         Ok(Self((bytes > Budget::EXEMPT_BYTES).then(|| budget.take(bytes)).transpose()?))
+    }
+
+    pub(super) fn grow(&mut self, budget: &Budget, bytes: usize) -> Reply<()> {
+        if bytes == 0 { Ok(()) } else { budget.add_to(&mut self.0, bytes) }
     }
 
     /// Gives back what `response` does not need.

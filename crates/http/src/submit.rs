@@ -10,33 +10,40 @@
 mod gather;
 mod rejudge;
 mod repeats;
+mod statuses;
 mod turns;
 mod verdict;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::response::IntoResponse;
+use axum::Extension;
+use axum::response::{IntoResponse, Response};
 use borsh::BorshDeserialize;
 use marrowgate_api::header::HOLDERS;
 use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
-    Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
+    Demand, ErrorCode, JsonTransaction, Problem, SubmitReply, Submitted, SubmittedTransaction,
+    Verdict,
 };
 use marrowgate_os::moment;
 use marrowgate_replica::{Door, Passage, Refusal, Shortage};
 use marrowgate_types::{Action, Body, Signature, Transaction, Transactions};
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
+use tokio::time::Instant;
 use utoipa::ToSchema;
 
 pub(super) use self::gather::Groups;
 pub(super) use self::repeats::Screen;
+use self::statuses::Held;
 pub(super) use self::turns::Turns;
 use self::verdict::{TxSummary, VERDICT_BYTES};
+use super::connections::OneShot;
 use super::freshness::not_ready;
-use super::reply::{Encoding, Refused, Reply, ReplyPermit, binary, json};
-use super::request::{Payload, Query, bad_borsh};
+use super::held::Hold;
+use super::reply::{Encoding, Refused, Reply, ReplyPermit, binary, json, json_text};
+use super::request::{At, Payload, Query, bad_borsh};
 use super::{Api, App};
 
 /// A request up to this size is decoded in less time than handing it to another thread would take.
@@ -80,15 +87,22 @@ fn is_call(action: &Action) -> bool {
 }
 
 /// Sends one transaction or many. A lone JSON object that is not taken for sure gives an error status.
-#[utoipa::path(post, path = "/v1/transactions", params(Demand),
+///
+/// With `until`, the reply is JSON: the status of a lone object, or a list that has the status of each
+/// transaction that was taken and the verdict on any other.
+#[utoipa::path(post, path = "/v1/transactions", params(Demand, At, Hold),
     request_body(content((Submission = "application/json"), ("application/octet-stream"))),
-    responses((status = OK, content((Submitted = "application/json"), ("application/octet-stream")))))]
+    responses((status = OK, content((SubmitReply = "application/json"), ("application/octet-stream")))))]
 pub(super) async fn submit(
     api: App,
     encoding: Encoding,
+    one_shot: Option<Extension<OneShot>>,
     Query(demand): Query<Demand>,
+    Query(At { at }): Query<At>,
+    Query(hold): Query<Hold>,
     payload: Payload,
 ) -> Reply {
+    let came = Instant::now();
     if !api.node.view().ready || api.history.latest().is_none() {
         api.freshness().require_current()?;
     }
@@ -120,7 +134,12 @@ pub(super) async fn submit(
         checked.bar(&api, full, |action| !Door::has_own_share(action));
     }
     let Checked { mut verdicts, valid } = checked;
-    let room = ReplyPermit::take(&api.lanes.replies, verdicts.len() * VERDICT_BYTES)?;
+    let may_wait = one_shot.is_none() && doubt.is_none();
+    let deadline = came + if may_wait { hold.longest() } else { Duration::ZERO };
+    let held = hold.until.map(|until| Held::begin(&api, &verdicts, (until, at), deadline));
+    let held = held.transpose()?;
+    let reply_bytes = if held.is_some() { 0 } else { verdicts.len() * VERDICT_BYTES };
+    let mut room = ReplyPermit::take(&api.lanes.replies, reply_bytes)?;
 
     // Nothing may fail from here on, since transactions may have been stored.
     let doubt = doubt.or(unmet);
@@ -129,6 +148,12 @@ pub(super) async fn submit(
     provisional.zip(answers).for_each(|(one, answer)| (one.verdict, one.holders) = answer);
     let least_holders = verdicts.iter().filter_map(|one| one.holders).min();
     verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
+    drop(payload);
+    let mut statuses = None;
+    if let Some(held) = held {
+        let (texts, permit) = held.statuses(&mut verdicts).await;
+        (statuses, room) = (Some(texts), permit);
+    }
     // A balancer, or a client with other nodes, goes by the status.
     let fits_all = |problem: &Problem| {
         let fits = |it: &SubmittedTransaction| it.verdict == Verdict::Refused(problem.clone());
@@ -142,9 +167,10 @@ pub(super) async fn submit(
         }
         _ => doubt.into_iter().chain(full).find(fits_all),
     };
-    let mut response = match (whole, encoding) {
-        (Some(problem), _) => Refused::from(problem).into_response(),
-        (None, Encoding::Json) => {
+    let mut response = match (whole, statuses, encoding) {
+        (Some(problem), ..) => Refused::from(problem).into_response(),
+        (None, Some(statuses), _) => with_statuses(statuses, &verdicts, is_lone),
+        (None, None, Encoding::Json) => {
             json(&Submitted { height: api.freshness().health().height, transactions: verdicts })
         }
         _ => binary(&verdicts.iter().map(|one| &one.verdict).collect::<Vec<_>>()),
@@ -153,6 +179,21 @@ pub(super) async fn submit(
         response.headers_mut().insert(HOLDERS, u16::from(holders).into());
     }
     Ok(room.fill(response).await)
+}
+
+/// The reply to `until`, with the verdict on each transaction that has no status.
+fn with_statuses(
+    statuses: Vec<Option<Vec<u8>>>,
+    verdicts: &[SubmittedTransaction],
+    is_lone: bool,
+) -> Response {
+    let verdict = |it| serde_json::to_vec(it).expect("a verdict has only text keys");
+    let entries = statuses.into_iter().zip(verdicts);
+    let mut entries = Vec::from_iter(entries.map(|(it, one)| it.unwrap_or_else(|| verdict(one))));
+    json_text(match entries.pop_if(|_| is_lone) {
+        Some(lone) => lone,
+        None => [b"[", &entries.join(&b',')[..], b"]"].concat(),
+    })
 }
 
 /// What keeps a request out, and in how many milliseconds to try again.

@@ -4,10 +4,10 @@
 //! in this order it cannot slip between them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
-use marrowgate_api::limits::{HOLD_MS, OUTCOME_IDS};
+use axum::response::Response;
+use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
     Bytes, ErrorCode, Failure, Level, Outcome, Outcomes, OutcomesRequest, TransactionInfo,
     TxStatus, Waiting, schema,
@@ -15,25 +15,46 @@ use marrowgate_api::{
 use marrowgate_index::{Found, Snapshot};
 use marrowgate_ledger::{Kind, OpenCall, Receipt, Status};
 use marrowgate_types::{Address, Height, Nonce, Transaction, TxId};
-use serde::Deserialize;
 use tokio::time::timeout;
-use utoipa::IntoParams;
 
 use super::connections::OneShot;
 use super::describe::Values;
 use super::freshness::{denying_finality, not_ready};
-use super::reply::{Encoding, Refused, Reply, json};
+use super::held::{Ended, Hold};
+use super::reply::{Encoding, Refused, Reply, json_text};
 use super::request::{At, Path, Payload, Query};
 use super::{Api, App, describe};
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Hold {
-    /// Holds the reply while the node knows the transaction and it has not ended at this level, until
-    /// a block of this level changes its status.
-    until: Option<Level>,
-    /// The longest time for that. By default, and at most, 5,000.
-    hold_ms: Option<u64>,
+/// A transfer's status fits this.
+const STATUS_BYTES: usize = 512;
+
+/// A status as JSON.
+pub(super) struct Shown {
+    pub(super) outcome: Outcome,
+    pub(super) text: Vec<u8>,
+}
+
+impl Shown {
+    fn of(info: &TransactionInfo) -> Self {
+        let mut text = Vec::with_capacity(STATUS_BYTES);
+        serde_json::to_writer(&mut text, info).expect("a status has only text keys");
+        Self { outcome: info.outcome(), text }
+    }
+
+    /// Whether it calls a block not final.
+    pub(super) fn is_unsaved(&self) -> bool {
+        self.outcome.status.has_ended() && !self.outcome.r#final
+    }
+
+    /// Whether it has ended at `level`, or waits or runs.
+    pub(super) fn is_settled_at(&self, level: Level) -> bool {
+        self.outcome.has_ended_at(level)
+            || matches!(self.outcome.status, TxStatus::Waiting | TxStatus::Running)
+    }
+
+    fn reply(self) -> Response {
+        denying_finality(self.is_unsaved(), json_text(self.text))
+    }
 }
 
 /// A transaction's latest status.
@@ -43,9 +64,9 @@ pub(super) async fn by_id(
     api: App,
     one_shot: Option<Extension<OneShot>>,
     Path(id): Path<TxId>,
-    Query(Hold { until, hold_ms }): Query<Hold>,
+    Query(hold): Query<Hold>,
 ) -> Reply {
-    let Some(level) = until.filter(|_| one_shot.is_none() && !api.freshness().health().stale)
+    let Some(level) = hold.until.filter(|_| one_shot.is_none() && !api.freshness().health().stale)
     else {
         return status(&api, id).await;
     };
@@ -56,8 +77,7 @@ pub(super) async fn by_id(
     if outcome.is_none_or(|outcome| outcome.has_ended_at(level)) {
         return status(&api, id).await;
     }
-    let longest = Duration::from_millis(hold_ms.unwrap_or(HOLD_MS).min(HOLD_MS));
-    if api.stop.run_until_cancelled(timeout(longest, listening.news())).await.is_none() {
+    if api.stop.run_until_cancelled(timeout(hold.longest(), listening.news())).await.is_none() {
         return Err(not_ready("the node is stopping").into());
     }
     // The reply is marked by how the node stood when the request came.
@@ -68,19 +88,36 @@ pub(super) async fn by_id(
 
 async fn status(api: &Arc<Api>, id: TxId) -> Reply {
     let pooled = api.node.pool().get(id);
-    api.look_up(api.current_snapshot().await?, move |api, snapshot| {
-        match (find(snapshot, id, pooled.as_ref().map(Pooled::of))?, &pooled) {
-            (Found::Nothing, Some(transaction)) => {
-                Ok(json(&TransactionInfo::pending(transaction, snapshot.height(Level::Confirmed))))
-            }
-            (Found::Nothing, None) if snapshot.first_height() > Height(1) => Err(Refused::new(
-                ErrorCode::NotFound,
-                perhaps_older(snapshot, &format!("transaction {id}")),
-            )),
-            (found, _) => show(api, snapshot, found, &format!("transaction {id}")),
+    let show = move |api: &Api, snapshot: &Snapshot| show_id(api, snapshot, id, pooled.as_ref());
+    Ok(api.look_up(api.current_snapshot().await?, show).await?.reply())
+}
+
+/// The status of `id`, which the pool held as `pooled` before the `snapshot` was taken.
+pub(super) fn show_id(
+    api: &Api,
+    snapshot: &Snapshot,
+    id: TxId,
+    pooled: Option<&Transaction>,
+) -> Reply<Shown> {
+    match (find(snapshot, id, pooled.map(Pooled::of))?, pooled) {
+        (Found::Nothing, Some(transaction)) => {
+            Ok(Shown::of(&TransactionInfo::pending(transaction, snapshot.height(Level::Confirmed))))
         }
-    })
-    .await
+        (Found::Nothing, None) if snapshot.first_height() > Height(1) => Err(Refused::new(
+            ErrorCode::NotFound,
+            perhaps_older(snapshot, &format!("transaction {id}")),
+        )),
+        (found, _) => show(api, snapshot, found, &format!("transaction {id}")),
+    }
+}
+
+/// Whether the receipt alone gives the whole status, so that showing it reads nothing.
+pub(super) fn is_plain(receipt: &Receipt) -> bool {
+    receipt.call().is_none() && !receipt.has_lost_its_nonce()
+}
+
+pub(super) fn show_ended(api: &Api, it: &Ended) -> Reply<Shown> {
+    ended(api, &it.snapshot, &it.receipt, it.height)
 }
 
 /// The status of the transaction that used one of a sender's nonces in a confirmed block.
@@ -91,7 +128,7 @@ async fn status(api: &Arc<Api>, id: TxId) -> Reply {
 pub(super) async fn by_nonce(api: App, Path((sender, nonce)): Path<(Address, Nonce)>) -> Reply {
     api.look_up(api.snapshot()?, move |api, snapshot| {
         let subject = format!("the transaction with nonce {nonce}");
-        show(api, snapshot, snapshot.find_by_nonce(sender, nonce)?, &subject)
+        Ok(show(api, snapshot, snapshot.find_by_nonce(sender, nonce)?, &subject)?.reply())
     })
     .await
 }
@@ -175,16 +212,8 @@ fn perhaps_older(snapshot: &Snapshot, subject: &str) -> String {
     format!("{}. It may have taken effect earlier: ask another node", unknown(snapshot, subject))
 }
 
-fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
-    let is_unsaved = match found {
-        Found::Ended { height, .. } | Found::Lost { height, .. } => !snapshot.is_final(height),
-        _ => false,
-    };
-    describe(api, snapshot, found, subject).map(|reply| denying_finality(is_unsaved, reply))
-}
-
-fn describe(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
-    Ok(json(&match found {
+fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply<Shown> {
+    Ok(Shown::of(&match found {
         Found::Open(receipt) => open(api, snapshot, &receipt)?,
         Found::Ended { receipt, height } => return ended(api, snapshot, &receipt, height),
         Found::Lost { repeat, height, winner } => {
@@ -238,7 +267,7 @@ fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionI
     Ok(info)
 }
 
-fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply {
+fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply<Shown> {
     let outcome = describe::outcome(receipt, snapshot.is_final(height));
     let step = receipt.call().and_then(|call| call.started.map(|_| call.steps));
     let mut info = TransactionInfo {
@@ -277,10 +306,10 @@ fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> R
                 info.events = values.events(&call.events, module_of)?;
                 info.more_events = call.more_events;
                 // The values stay charged until they are text.
-                return Ok(json(&info));
+                return Ok(Shown::of(&info));
             }
         }
         _ => {}
     }
-    Ok(json(&info))
+    Ok(Shown::of(&info))
 }
