@@ -56,6 +56,23 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    /// The HTTP status of a reply that refuses so.
+    pub fn status(self) -> u16 {
+        use ErrorCode::*;
+        match self {
+            BadRequest => 400,
+            Denied => 403,
+            NotFound => 404,
+            HistoryUnavailable => 410,
+            TooLarge => 413,
+            BadSignature | WrongChain | BadModule | CannotPay | NonceUsed | Expired
+            | CannotChange | CallFailed => 422,
+            Busy => 429,
+            Internal => 500,
+            NotReady | InDoubt => 503,
+        }
+    }
+
     /// Whether the same request may succeed later without any change.
     pub fn is_temporary(self) -> bool {
         matches!(self, Self::NotReady | Self::Busy | Self::InDoubt)

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{RawQuery, Request};
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn};
 use axum::routing::{get, post};
@@ -195,7 +195,12 @@ async fn copies_of_a_lost_transaction_do_not_keep_step_with_the_looks() {
         }
         next.run(request)
     };
-    let routes = reads.route("/v1/transactions", post(encode(&[Verdict::Accepted][..])));
+    // As a node of 0.5.0 does, it answers with verdicts even if it is asked to wait.
+    let accept = async |RawQuery(query): RawQuery| match query.unwrap().contains("until=final") {
+        true => br#"{"height":0,"transactions":[{"id":null,"verdict":"accepted"}]}"#.to_vec(),
+        false => encode(&[Verdict::Accepted][..]),
+    };
+    let routes = reads.route("/v1/transactions", post(accept));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
     tokio::spawn(axum::serve(listener, routes.layer(from_fn(note))).into_future());

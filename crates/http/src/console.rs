@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use flate2::Compression;
 use flate2::read::GzEncoder;
-use marrowgate_types::Hash;
+use marrowgate_types::{Address, Hash};
 use serde::{Deserialize, Serialize};
 
 const POLICY: &str = concat!(
@@ -64,10 +64,35 @@ struct File {
     brotli: Option<&'static [u8]>,
 }
 
-pub(super) fn routes<S: Clone + Send + Sync + 'static>(currency: &Currency) -> Router<S> {
+impl std::str::FromStr for Currency {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        name.to_owned().try_into()
+    }
+}
+
+/// The page of a console that knows its money's name and, at a gateway, its cooperative.
+fn page(html: &str, currency: &Currency, cooperative: Option<(&str, Address)>) -> String {
+    let html = html.replace("\"coins\"", &format!("\"{}\"", currency.0));
+    let Some((name, treasury)) = cooperative else { return html };
+    let escape = |it: char| match it.is_alphanumeric() || it == ' ' {
+        true => it.to_string(),
+        false => format!("&#{};", u32::from(it)),
+    };
+    let name: String = name.chars().map(escape).collect();
+    let head = format!(r#"<meta name="treasury" content="{treasury}"><title>{name}</title>"#);
+    html.replace("<title>Marrowgate</title>", &head)
+}
+
+/// The console's files. A gateway gives the name and the treasury of its `cooperative`.
+pub fn routes<S: Clone + Send + Sync + 'static>(
+    currency: &Currency,
+    cooperative: Option<(&str, Address)>,
+) -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
         let content = match path {
-            "/" => content.replace("\"coins\"", &format!("\"{}\"", currency.0)).into(),
+            "/" => page(content, currency, cooperative).into(),
             _ => Bytes::from(content),
         };
         // It is weak, because it stands for every encoding.

@@ -413,9 +413,12 @@ async fn mark_stale(response: Response, age_ms: u64) -> Reply {
     }
     let (mut parts, body) = response.into_parts();
     let object = axum::body::to_bytes(body, usize::MAX).await.map_err(Refused::internal)?;
-    let mark = format!(r#"{{"stale":true,"age_ms":{age_ms},"#);
     parts.headers.remove(CONTENT_LENGTH);
-    Ok(Response::from_parts(parts, Body::from([mark.as_bytes(), &object[1..]].concat())))
+    Ok(Response::from_parts(parts, Body::from(marked_stale(&object, age_ms))))
+}
+
+pub(super) fn marked_stale(object: &[u8], age_ms: u64) -> Vec<u8> {
+    [format!(r#"{{"stale":true,"age_ms":{age_ms},"#).as_bytes(), &object[1..]].concat()
 }
 
 /// Says in a reply's headers what it rests on. The heights are from after it was made, and a read's

@@ -130,22 +130,10 @@ impl From<Fault> for Refused {
 
 impl IntoResponse for Refused {
     fn into_response(self) -> Response {
-        use ErrorCode::*;
         let fetching =
             if let Self::Fetching(at) = self { Some(Extension(Fetching(at))) } else { None };
         let problem = self.into_problem();
-        let status = match problem.code {
-            NotReady | InDoubt => StatusCode::SERVICE_UNAVAILABLE,
-            Busy => StatusCode::TOO_MANY_REQUESTS,
-            NotFound => StatusCode::NOT_FOUND,
-            HistoryUnavailable => StatusCode::GONE,
-            BadRequest => StatusCode::BAD_REQUEST,
-            TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            BadSignature | WrongChain | BadModule | CannotPay | NonceUsed | Expired
-            | CannotChange | CallFailed => StatusCode::UNPROCESSABLE_ENTITY,
-            Denied => StatusCode::FORBIDDEN,
-            Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        };
+        let status = StatusCode::from_u16(problem.code.status()).expect("it is a status");
         let retry = problem.retry_after_ms.map(|ms| [(RETRY_AFTER, ms.div_ceil(1_000))]);
         (status, retry, fetching, Json(problem)).into_response()
     }

@@ -13,6 +13,7 @@ use marrowgate_types::{Transaction, TxId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Api;
+use crate::freshness::marked_stale;
 use crate::held::{Ended, Listening};
 use crate::lanes::Budget;
 use crate::reply::{Refused, Reply, ReplyPermit};
@@ -26,7 +27,7 @@ const RETRY_AFTER_MS: u64 = 100;
 pub(super) struct Held<'a> {
     api: &'a Arc<Api>,
     level: Level,
-    /// The level at which the client reads. At `confirmed`, it accepts a doubtful `"final": false`.
+    /// The level at which the client reads. At `final`, a doubtful `"final": false` is marked as stale.
     at: Level,
     deadline: Instant,
     /// By the position in the request.
@@ -114,14 +115,16 @@ impl<'a> Held<'a> {
 
         let freshness = api.freshness();
         let text = |(shown, one): (Option<Reply<Shown>>, &mut SubmittedTransaction)| {
-            let vouched = shown?.and_then(|it| {
-                let level = if it.is_unsaved() { self.at } else { Level::Confirmed };
-                let is_sure = it.outcome.r#final;
-                if is_sure { Ok(()) } else { freshness.at(level).require_current() }.map(|()| it)
-            });
-            vouched.map_err(|why| (one.verdict, one.holders) = (in_doubt(why), None)).ok()
+            let unknown = |why| (one.verdict, one.holders) = (in_doubt(why), None);
+            let shown = shown?.map_err(unknown).ok()?;
+            let level = if shown.is_unsaved() { self.at } else { Level::Confirmed };
+            let health = (!shown.outcome.r#final).then(|| freshness.at(level).health());
+            Some(match health.filter(|it| it.stale) {
+                Some(health) => marked_stale(&shown.text, health.age_ms),
+                None => shown.text,
+            })
         };
-        let texts = found.into_iter().zip(verdicts).map(text).map(|it| it.map(|it| it.text));
+        let texts = found.into_iter().zip(verdicts).map(text);
         (texts.collect(), self.room.permit)
     }
 
