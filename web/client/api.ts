@@ -257,6 +257,8 @@ export interface AccountKeys {
   former_keys?: Address[];
   /** The most fees that its sponsor would pay for it now. */
   sponsorship: Amount;
+  /** Whether the member's allowance or the sponsor's balance sets that. A node of 0.5.0 leaves it out. */
+  sponsor_limit?: "allowance" | "balance";
   /** Why the invitation that the request asked about cannot claim it. */
   denial: { code: string; message: string } | null;
 }

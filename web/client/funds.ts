@@ -13,6 +13,11 @@ const DEFENCES = ["drop", "object", "end_dispute"];
 /** A node that cannot tell in this time is sent the transaction, and judges it itself. */
 const CHECK_MS = 5_000;
 const NONCES_AT_ONCE = 32;
+const SPONSOR_REMARKS = {
+  allowance:
+    ". Too little is left of the member's allowance for fees, until it renews or the board raises it",
+  balance: ". The cooperative's sponsor has too little to pay the fees, until somebody adds to it",
+};
 
 type Terms = { chain: Hex; genesis: Genesis };
 
@@ -70,6 +75,7 @@ export class Funds {
       const sponsorship = BigInt(member?.sponsorship ?? 0);
       return {
         balance: BigInt(balance),
+        limit: member?.sponsor_limit,
         isDenied: !!key && !isClaim && !member?.keys.includes(key),
         least: (opensWord: boolean) => leastBalance(transaction, unitPrice, opensWord, sponsorship),
       };
@@ -77,7 +83,7 @@ export class Funds {
     const first = await look();
     if (!first.isDenied && first.balance >= first.least(true)) return null;
     // Only a refusal needs all that is confirmed by now, which takes a node longer.
-    const { balance, isDenied, least } = await look({ max_age_ms: 0 });
+    const { balance, limit, isDenied, least } = await look({ max_age_ms: 0 });
     const isWordUnused = async () => {
       const first = nonce - (nonce % BigInt(NONCES_PER_WORD));
       for (let at = 0; first > 0n && at < NONCES_PER_WORD; at += NONCES_AT_ONCE) {
@@ -100,7 +106,9 @@ export class Funds {
       const message = "the key that signed is not one of the account's keys";
       return new Refused({ code: "denied", message });
     }
-    const message = `it needs at least ${needed} base units, and the sender has ${balance}: add money, or send less`;
+    const owesFees = needed > leastBalance(transaction, "0", false, needed);
+    const remark = limit && owesFees ? SPONSOR_REMARKS[limit] : "";
+    const message = `it needs at least ${needed} base units, and the sender has ${balance}: add money, or send less${remark}`;
     return isShort ? new Refused({ code: "cannot_pay", message }) : null;
   }
 }

@@ -1,6 +1,8 @@
 //! Members' accounts, and what their guardians' boards have decided.
 
-use marrowgate_types::{Address, Amount, Hash, Height, Motion, Timestamp, json_number};
+use marrowgate_types::{
+    Address, Amount, Hash, Height, Motion, SponsorLimit, Timestamp, json_number,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -43,6 +45,11 @@ pub struct AccountKeys {
     /// The most fees that its sponsor would pay for it now.
     #[schema(value_type = schema::Amount)]
     pub sponsorship: Amount,
+    /// Why it would pay no more: `allowance` if that is what is left of the member's, or `balance` if
+    /// the sponsor has less. A node of 0.5.0 leaves this out.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub sponsor_limit: Option<SponsorLimit>,
     /// If the request named an `inviter` whose invitation cannot claim the account, why not.
     pub denial: Option<Denial>,
 }

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_api::{Account, AccountKeys, ChainInfo, ErrorCode, Level, Problem};
 use marrowgate_types::{
     Action, Address, Amount, Height, KeyChange, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,
-    Transaction, Units,
+    SponsorLimit, Transaction, Units,
 };
 
 use crate::{Client, NonceUse, Result};
@@ -92,13 +92,13 @@ impl Client {
     async fn find_shortage(&self, transaction: &Transaction) -> Result<Option<Problem>> {
         let (body, genesis) = (transaction.body(), self.genesis().await?);
         let (sender, nonce) = (body.sender, body.nonce);
-        // What a sponsor would pay, and whether the key may not sign.
+        // What a sponsor would pay, why no more, and whether the key may not sign.
         let keys = async |demand: &str| {
-            let Some(key) = body.key else { return Ok((Amount::ZERO, false)) };
+            let Some(key) = body.key else { return Ok((Amount::ZERO, None, false)) };
             let found: AccountKeys =
                 self.get(&format!("/v1/accounts/{sender}/keys{demand}")).await?;
             let is_claim = matches!(body.action, Action::Keys(KeyChange::Claim { .. }));
-            Ok((found.sponsorship, !is_claim && !found.keys.contains(&key)))
+            Ok((found.sponsorship, found.sponsor_limit, !is_claim && !found.keys.contains(&key)))
         };
         let cost = |unit_price, nonce_units, sponsorship| {
             cost(transaction, unit_price, nonce_units, sponsorship).unwrap_or(Amount(u128::MAX))
@@ -107,14 +107,14 @@ impl Client {
             return Ok(None);
         }
         // Every sender waits for this first look, so it is one round trip unless a block has come.
-        let (account, (sponsorship, is_denied), _) =
+        let (account, (sponsorship, _, is_denied), _) =
             tokio::try_join!(self.account(sender), keys(""), self.unit_price_at(self.height()))?;
         let unit_price = self.unit_price_at(account.height).await?;
         if !is_denied && account.balance >= cost(unit_price, NONCE_WORD_UNITS, sponsorship) {
             return Ok(None);
         }
         // Only a refusal needs all that is confirmed by now, which takes a node longer.
-        let (sponsorship, is_denied) = keys("?max_age_ms=0").await?;
+        let (sponsorship, limit, is_denied) = keys("?max_age_ms=0").await?;
         let Account { balance, height, .. } =
             self.get(&format!("/v1/accounts/{sender}?max_age_ms=0")).await?;
         let unit_price = self.unit_price_at(height).await?;
@@ -133,7 +133,8 @@ impl Client {
         }
         let message = format!(
             "it needs at least {needed} base units, and the sender has {balance}: add money, or \
-             send less"
+             send less{}",
+            SponsorLimit::remark(limit.filter(|_| needed > body.action.value()))
         );
         Ok(is_short.then(|| Problem::new(ErrorCode::CannotPay, message)))
     }

@@ -50,6 +50,7 @@ pub(super) async fn keys(
             given_up_by,
             former_keys,
             sponsorship,
+            sponsor_limit,
         } = state.member_account(address)?.ok_or_else(not_a_member)?;
         let waiting = waiting.iter().map(|it| WaitingChange {
             dropped_by: it.dropped_by,
@@ -69,6 +70,7 @@ pub(super) async fn keys(
             given_up_by,
             former_keys,
             sponsorship,
+            sponsor_limit: Some(sponsor_limit),
             denial: denial.map(|it| Denial { code: it.code().into(), message: it.to_string() }),
         }))
     })

@@ -3,7 +3,7 @@
 mod stack;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, MAX_MEMORY_MIB, Timestamp, TxId, Units};
+use marrowgate_types::{Address, Amount, MAX_MEMORY_MIB, SponsorLimit, Timestamp, TxId, Units};
 use marrowgate_vm::{StackFrame, Trap};
 
 use self::stack::Stack;
@@ -132,6 +132,8 @@ pub enum Cause {
          new fee, and send it again"
     )]
     OverMaxPrice { unit_price: Amount, max_price: Amount },
+    #[error("it needs {needed} base units and the sender had {available}: add money, or send less{}", SponsorLimit::remark(Some(*.limit)))]
+    Unsponsored { needed: Amount, available: Amount, limit: SponsorLimit },
 }
 
 /// Why one contract's call of another fails the whole transaction.
@@ -337,7 +339,7 @@ impl Cause {
             Self::Denied { why, .. } => why.code(),
             Self::Keys(_) => "bad_key_change",
             Self::Expired { .. } => "expired",
-            Self::CannotPay { .. } => "cannot_pay",
+            Self::CannotPay { .. } | Self::Unsponsored { .. } => "cannot_pay",
             Self::AmountOverflow => "amount_overflow",
             Self::BadModule => "bad_module",
             Self::NoSuchContract { .. } => "no_such_contract",

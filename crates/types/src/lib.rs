@@ -46,7 +46,7 @@ pub use handover::{BadWarrant, FinalDecision, Handover, Locks, Pledge, Pledges, 
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode, sha256};
 pub use lanes::hash_each;
 pub use member::{
-    APPROVAL_MS, GuardianTag, KeyChange, MAX_ORDER_MEMBERS, Motion, Order, invitation,
+    APPROVAL_MS, GuardianTag, KeyChange, MAX_ORDER_MEMBERS, Motion, Order, SponsorLimit, invitation,
 };
 pub use numbers::{
     COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,

@@ -17,6 +17,33 @@ pub const MAX_ORDER_MEMBERS: usize = 256;
 /// How long an approval of a motion or an upgrade lasts, once a block holds it.
 pub const APPROVAL_MS: u64 = 30 * 86_400_000;
 
+/// What keeps a sponsor from paying more of a member's fees.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum SponsorLimit {
+    /// What is left of the member's allowance.
+    Allowance,
+    /// The sponsor's balance.
+    Balance,
+}
+
+impl SponsorLimit {
+    /// The words that end a refusal for want of money, if the sponsor did not pay because of `limit`.
+    pub fn remark(limit: Option<Self>) -> &'static str {
+        match limit {
+            None => "",
+            Some(Self::Allowance) => {
+                ". Too little is left of the member's allowance for fees, until it renews or the board raises it"
+            }
+            Some(Self::Balance) => {
+                ". The cooperative's sponsor has too little to pay the fees, until somebody adds to it"
+            }
+        }
+    }
+}
+
 /// The first bytes of a guardian's address, which its members' addresses repeat.
 pub type GuardianTag = [u8; 18];
 

@@ -22,6 +22,8 @@ pub(crate) struct Bill {
     pub(crate) debits: Option<Debits>,
     /// The most that the sender's sponsor would pay for them now.
     pub(crate) sponsorship: Amount,
+    /// Whether the fees are the sponsor's to pay, but more than that.
+    pub(crate) exceeds_sponsorship: bool,
 }
 
 impl Bill {
@@ -104,6 +106,7 @@ impl Bill {
                         fee,
                         debits: debits(Amount::ZERO, Amount::ZERO, None),
                         sponsorship,
+                        exceeds_sponsorship: false,
                     }));
                 }
                 Some(Amount::ZERO)
@@ -112,7 +115,10 @@ impl Bill {
         let fee = plain_fee(unit_price, units);
         let debits =
             prepaid.and_then(|it| debits(body.action.value(), it.checked_add(fee)?, is_sponsored));
-        Ok(Some(Self { units, fee, debits, sponsorship }))
+        let exceeds_sponsorship = body.key.is_some()
+            && is_sponsored != Some(false)
+            && prepaid.and_then(|it| it.checked_add(fee)) > Some(sponsorship);
+        Ok(Some(Self { units, fee, debits, sponsorship, exceeds_sponsorship }))
     }
 
     /// What the sponsor is to pay, if anything.

@@ -263,9 +263,13 @@ impl Block {
             return Ok(Some(cause));
         }
         let Some(debits) = bill.debits else { return Ok(Some(Cause::AmountOverflow)) };
-        let Some(needed) = bill.sponsored() else { return debits.take(&mut self.world.accounts) };
+        let Some(needed) = bill.sponsored() else {
+            let shortfall = debits.take(&mut self.world.accounts)?;
+            return self.with_sponsor_limit(shortfall, body.sender, bill);
+        };
         if needed > bill.sponsorship {
-            return Ok(Some(Cause::CannotPay { needed, available: bill.sponsorship }));
+            let shortfall = Some(Cause::CannotPay { needed, available: bill.sponsorship });
+            return self.with_sponsor_limit(shortfall, body.sender, bill);
         }
         let shortfall = debits.take(&mut self.world.accounts)?;
         if shortfall.is_none() {
@@ -286,6 +290,24 @@ impl Block {
             self.world.note_top_up(&call, needed - bill.fee)?;
         }
         Ok(shortfall)
+    }
+
+    /// Adds to a `shortfall` why the sender's sponsor does not pay, if that is a cause of it.
+    fn with_sponsor_limit(
+        &mut self,
+        shortfall: Option<Cause>,
+        sender: Address,
+        bill: &Bill,
+    ) -> Result<Option<Cause>> {
+        Ok(match shortfall {
+            Some(Cause::CannotPay { needed, available })
+                if bill.exceeds_sponsorship && self.world.rulebook.names_sponsor_limit =>
+            {
+                let limit = self.world.sponsor_limit(sender, self.world.time)?;
+                Some(Cause::Unsponsored { needed, available, limit })
+            }
+            other => other,
+        })
     }
 
     /// What its receipt says before its action has done anything.

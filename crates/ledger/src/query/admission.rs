@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use marrowgate_types::{
     Action, Address, Amount, BadChange, ChainId, ChangeStep, MAX_CODE_BYTES, Nonce, Rules,
-    Timestamp, Transaction, Units,
+    SponsorLimit, Timestamp, Transaction, Units,
 };
 
 use crate::engine::bill::{Bill, over_max_price};
@@ -24,9 +24,10 @@ pub enum Refusal {
     Expired { at: Timestamp },
     #[error(
         "it needs {needed} base units, and the sender has {available} beside their pending \
-         transactions: add money, or send less"
+         transactions: add money, or send less{}",
+        SponsorLimit::remark(*.limit)
     )]
-    CannotPay { needed: Amount, available: Amount },
+    CannotPay { needed: Amount, available: Amount, limit: Option<SponsorLimit> },
     #[error("its amount and fee add up to more than 128 bits can hold: lower them")]
     AmountOverflow,
     #[error("the module cannot be deployed: {0}")]
@@ -239,7 +240,9 @@ impl Admission {
         let ((sender, own), sponsored) =
             (debits.sender, debits.payer.map_or(Amount::ZERO, |it| it.1));
         let Some(spare) = bill.sponsorship.checked_sub(sponsored) else {
-            return Ok(Err(Refusal::CannotPay { needed: sponsored, available: bill.sponsorship }));
+            let (available, limit) =
+                (bill.sponsorship, Some(self.world.sponsor_limit(sender, now)?));
+            return Ok(Err(Refusal::CannotPay { needed: sponsored, available, limit }));
         };
         // Pending transactions are taken to use the rest of the allowance first, and then the balance.
         let (accounts, reserved) = (&mut self.world.accounts, reserved.saturating_sub(spare));
@@ -252,7 +255,10 @@ impl Admission {
         if accounts.row(sender)?.base.saturating_sub(reserved) < needed {
             let available = accounts.balance(sender)?.saturating_sub(reserved);
             if available < needed {
-                return Ok(Err(Refusal::CannotPay { needed, available }));
+                let is_unsponsored = bill.exceeds_sponsorship || needed > own;
+                let limit =
+                    is_unsponsored.then(|| self.world.sponsor_limit(sender, now)).transpose()?;
+                return Ok(Err(Refusal::CannotPay { needed, available, limit }));
             }
         }
         if let Some(code) = body.action.code()

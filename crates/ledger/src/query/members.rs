@@ -1,6 +1,6 @@
 //! What a state says about members' accounts and their guardians.
 
-use marrowgate_types::{Address, Amount, Height};
+use marrowgate_types::{Address, Amount, Height, SponsorLimit};
 
 use crate::world::guardians::{Batch, FeeAllowance};
 use crate::world::keyrings::WaitingChange;
@@ -29,6 +29,8 @@ pub struct MemberAccount {
     pub former_keys: Vec<Address>,
     /// The most fees that its sponsor would pay for it now.
     pub sponsorship: Amount,
+    /// Why it would pay no more.
+    pub sponsor_limit: SponsorLimit,
 }
 
 /// A page of what has become of a guardian's accounts, in the order of their numbers.
@@ -64,6 +66,7 @@ impl State {
             former_keys: ring.former,
             waiting: ring.waiting,
             sponsorship: world.sponsorship(address, now)?,
+            sponsor_limit: world.sponsor_limit(address, now)?,
         }))
     }
 

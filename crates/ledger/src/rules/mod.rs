@@ -74,6 +74,8 @@ pub(crate) struct Rulebook {
     /// Whether a new price leaves members the same units of their default allowance, and the last slot of an
     /// earlier block time is no halt.
     pub(crate) follows_new_params: bool,
+    /// Whether the receipt of a member who cannot pay says why their sponsor did not.
+    pub(crate) names_sponsor_limit: bool,
     /// Whether a transaction can have [conditions](Conditions), and an order must name its basis.
     pub(crate) has_conditions: bool,
 }
@@ -102,6 +104,7 @@ const FIRST: Rulebook = Rulebook {
     has_terms: false,
     has_disputes: false,
     follows_new_params: false,
+    names_sponsor_limit: false,
     has_conditions: false,
 };
 
@@ -153,6 +156,7 @@ const FIFTH: Rulebook = Rulebook {
 const SIXTH: Rulebook = Rulebook {
     rules: Rules::SIXTH,
     calls: calls::SIXTH,
+    names_sponsor_limit: true,
     // Up to `ristretto_sum`.
     imports: 28,
     has_conditions: true,

@@ -7,7 +7,7 @@
 mod changes;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, Body, Height, Timestamp};
+use marrowgate_types::{Address, Amount, Body, Height, SponsorLimit, Timestamp};
 
 use self::changes::Defences;
 use crate::Result;
@@ -239,13 +239,26 @@ impl World {
 
     /// The most that an account's sponsor would pay for it at `now`.
     pub(crate) fn sponsorship(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
-        let allowance = self.guardians.allowance(account, &self.charter.params)?.amount;
-        let spent = self.spent_allowance(account, now)?;
-        let (left, sponsor) = (allowance.saturating_sub(spent), account.sponsor());
+        let (left, sponsor) = (self.allowance_left(account, now)?, account.sponsor());
         if self.accounts.row(sponsor)?.base >= left {
             return Ok(left);
         }
         Ok(self.accounts.balance(sponsor)?.min(left))
+    }
+
+    /// Why it would pay no more than that.
+    pub(crate) fn sponsor_limit(
+        &mut self,
+        account: Address,
+        now: Timestamp,
+    ) -> Result<SponsorLimit> {
+        let is_short = self.sponsorship(account, now)? < self.allowance_left(account, now)?;
+        Ok(if is_short { SponsorLimit::Balance } else { SponsorLimit::Allowance })
+    }
+
+    fn allowance_left(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
+        let allowance = self.guardians.allowance(account, &self.charter.params)?.amount;
+        Ok(allowance.saturating_sub(self.spent_allowance(account, now)?))
     }
 
     /// Notes that the sponsor has paid a fee. A period begins with its first.

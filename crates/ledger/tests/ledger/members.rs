@@ -8,7 +8,7 @@ use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Admission, BadKeyChange, Cause, Denial, Kind, Receipt, Refusal, Status};
 use marrowgate_types::{
     Action, Address, Amount, Body, KeyChange, Motion, Nonce, Order, Params, Rules, SecretKey,
-    Signature, Timestamp, Transaction, Units,
+    Signature, SponsorLimit, Timestamp, Transaction, Units,
 };
 use proptest::prelude::*;
 
@@ -238,7 +238,7 @@ fn a_waiting_calls_refund_goes_back_to_the_sponsor_and_the_allowance() {
     let top_up = |units| Action::TopUp { nonce, max_units: Units(units), tip: Amount::ZERO };
     // Its own money could never come back to it.
     let too_much = coop.act(1, key(1), top_up(50_000));
-    assert!(matches!(cause(&too_much), Cause::CannotPay { .. }));
+    assert!(matches!(cause(&too_much), Cause::Unsponsored { limit: SponsorLimit::Allowance, .. }));
     fees += too_much.fee + coop.act(1, key(1), top_up(9_000)).fee;
     let ended = coop.chain.wait(call);
     succeeded(&ended);
@@ -246,6 +246,51 @@ fn a_waiting_calls_refund_goes_back_to_the_sponsor_and_the_allowance() {
     assert_eq!([account, sponsor].map(|it| coop.chain.balance(it)), [RICH, before - fees]);
     let left = coop.chain.state().member_account(account).unwrap().unwrap().sponsorship;
     assert_eq!(left, ALLOWANCE - fees);
+}
+
+#[test]
+fn a_member_who_cannot_pay_is_told_whether_the_allowance_or_the_sponsor_is_short() {
+    let limits = [
+        (Order::SetAllowance { amount: Amount(1), period_ms: DAY_MS }, SponsorLimit::Allowance),
+        (Order::EmptySponsor { to: bob() }, SponsorLimit::Balance),
+    ];
+    for ((order, limit), rules) in
+        limits.iter().flat_map(|it| [(it, Rules::FIFTH), (it, Rules::SIXTH)])
+    {
+        let mut chain = Sandbox::under_first_rules(Params::default());
+        chain.go_on_under(rules);
+        let mut coop = Coop::on(chain);
+        let account = coop.account(1);
+        coop.claim(1, key(1));
+        let pay = |amount| Action::Transfer { to: bob(), amount: Amount(amount) };
+        let refused_for = |coop: &mut Coop, action| {
+            let body = coop.chain.transaction(account, action).body().clone();
+            let sent =
+                Transaction::new(Body { key: Some(key(1)), ..body }, Signature::ZERO).unwrap();
+            match coop.chain.state().admit(&sent, coop.later(0)).unwrap() {
+                Err(Refusal::CannotPay { limit, .. }) => limit,
+                other => panic!("{other:?}"),
+            }
+        };
+        // The sponsor is not to blame for the amount.
+        assert_eq!(refused_for(&mut coop, pay(1)), None);
+        assert!(matches!(cause(&coop.act(1, key(1), pay(1))), Cause::CannotPay { .. }));
+
+        succeeded(&coop.order(order.clone()));
+        assert_eq!(refused_for(&mut coop, pay(0)), Some(*limit));
+        assert_eq!(
+            coop.chain.state().member_account(account).unwrap().unwrap().sponsor_limit,
+            *limit
+        );
+        let receipt = coop.act(1, key(1), pay(0));
+        assert_eq!(cause(&receipt).code(), "cannot_pay");
+        match cause(&receipt) {
+            Cause::Unsponsored { limit: found, .. } => {
+                assert_eq!((found, rules), (limit, Rules::SIXTH))
+            }
+            _ => assert_eq!(rules, Rules::FIFTH),
+        }
+    }
 }
 
 #[test]
@@ -376,7 +421,7 @@ fn a_member_with_no_coins_and_no_sponsor_objects_once_for_nothing() {
     assert!(admission.admit(&one, coop.later(0), reserved).unwrap().is_err());
 
     succeeded(&coop.act(1, key(1), object.clone()));
-    assert!(matches!(cause(&coop.act(1, key(1), object)), Cause::CannotPay { .. }));
+    assert!(matches!(cause(&coop.act(1, key(1), object)), Cause::Unsponsored { .. }));
     coop.pass(1);
     assert_eq!(coop.keys(1), [key(1)]);
 }

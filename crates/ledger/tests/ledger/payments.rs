@@ -48,7 +48,10 @@ fn a_sender_can_spend_exactly_all_and_not_a_unit_more() {
     let fee = u128::from(with(&chain, alice(), transfer(bob(), 0), |_| ()).size_units().0);
     let too_much = with(&chain, alice(), transfer(bob(), 1_001 - fee), |_| ());
     let (needed, available) = (Amount(1_001), Amount(1_000));
-    assert_eq!(admit(&chain, &too_much), Err(Refusal::CannotPay { needed, available }));
+    assert_eq!(
+        admit(&chain, &too_much),
+        Err(Refusal::CannotPay { needed, available, limit: None })
+    );
 
     let mut fork = chain.clone();
     assert_eq!(*cause(&run(&mut fork, too_much)), Cause::CannotPay { needed, available });
