@@ -52,7 +52,7 @@ fn a_deep_state_is_estimated_fetched_and_pruned_in_work_that_follows_its_size() 
 }
 
 #[test]
-fn an_estimate_gives_up_on_paths_that_all_go_to_the_bottom() {
+fn an_estimate_follows_only_one_of_the_paths_that_meet() {
     let store = Store::in_memory();
     let mut tree = store.tree();
     for level in 0..500 {
@@ -60,6 +60,14 @@ fn an_estimate_gives_up_on_paths_that_all_go_to_the_bottom() {
         tree.insert(&[level as u8 % 2], itself).unwrap();
     }
     store.checkpoint(&[&tree]).unwrap();
+    let (estimate, size) = (store.estimate_bytes(tree.root()).unwrap(), store.stats().disk_bytes);
+    assert!((size / 2..=size).contains(&estimate), "{estimate} for {size}");
+}
+
+#[test]
+fn an_estimate_gives_up_on_a_path_that_is_too_long() {
+    let store = Store::in_memory();
+    let tree = nested(&store, 40_000);
     assert_eq!(store.estimate_bytes(tree.root()).unwrap(), store.stats().disk_bytes);
 }
 

@@ -179,3 +179,38 @@ fn an_estimate_finds_a_crowd_under_one_prefix_and_one_large_tree_among_many() {
     let (estimate, size) = (store.estimate_bytes(root.root()).unwrap(), store.stats().disk_bytes);
     assert!(estimate.abs_diff(size) < size / 4, "{estimate} for {size}");
 }
+
+#[test]
+fn an_estimate_counts_once_what_versions_of_a_tree_share() {
+    let hashed = |n: u32| Hash::of(&n.to_be_bytes()).0;
+    let row = |byte| Some(Value::from(vec![byte; 16]));
+    for changed in [0, 30, 1_000, 60_000] {
+        let store = Store::in_memory();
+        let (mut register, mut contracts, mut calls) = (store.tree(), store.tree(), store.tree());
+        register.update((0..60_000).map(|n| (hashed(n), row(0)))).unwrap();
+        for version in 1..3 {
+            calls.insert(&[version], Value::default().with_tree(&register)).unwrap();
+            register.update((0..changed).map(|n| (hashed(n), row(version)))).unwrap();
+        }
+        contracts.update((0..500).map(|n| (hashed(n), row(7)))).unwrap();
+        contracts.insert(&hashed(500), Value::default().with_tree(&register)).unwrap();
+        let mut root = store.tree();
+        root.insert(&[0], Value::default().with_tree(&contracts)).unwrap();
+        root.insert(&[1], Value::default().with_tree(&calls)).unwrap();
+        // The packs hold more than this state, as a node's do.
+        let mut other = store.tree();
+        other.update((0..200_000).map(|n| (hashed(n), row(9)))).unwrap();
+        store.checkpoint(&[&root, &other]).unwrap();
+
+        let mut sync = Store::in_memory().sync(root.root());
+        while !sync.is_done() {
+            let chunks = store.chunks(&sync.wanted(usize::MAX).unwrap(), usize::MAX).unwrap();
+            sync.accept(&chunks).unwrap();
+        }
+        let (estimate, size) = (store.estimate_bytes(root.root()).unwrap(), sync.fetched_bytes());
+        assert!(
+            estimate.abs_diff(size) < size / 5,
+            "{estimate} for {size}, with {changed} changed"
+        );
+    }
+}
