@@ -11,9 +11,14 @@ So `missing` stays empty, the log names nothing, and the three stay rebuilding, 
 
 **Cause,** from reading the code. A segment counts as obtainable if any holder has one piece.
 
-**Fix.** A producer polls those who claim a doubtful segment, and counts their different pieces. If all answer and those are too few, the segment is missing until
-some holder comes to offer it. The poll is one that 0.4.0 answers. Counting claimants would not do, since one may hold several pieces, or two the same.
+**First fix.** A producer polled those who claimed a doubtful segment, and counted their different pieces. But a follower cannot be polled, so a running leaver's piece still counted as an offer.
+So did a damaged piece, since a poll speaks of whole files and pieces that are damaged in different places can still give the blocks.
 
-**Limit.** A follower cannot be polled, so a running leaver's piece still counts as an offer. So does a damaged piece.
+**Fix.** The poll is gone, and the fetch itself decides. A segment is missing once every holder that claims it has answered with its pieces of some stripe, and those are too few.
+A holder that has read its files and found nothing sound answers with an empty list, which 0.5.0 can read. A busy one answers "nothing" as before, and that settles nothing.
+A minute's patience was considered instead, and rejected: a slow holder would then have ended the wait for blocks that exist.
 
-**Test.** [`backup/too_few_pieces_are_never_missing`](../../tests/regression/cases/backup/too_few_pieces_are_never_missing.py).
+**A second wrong count.** A producer that had kept its piece of discarded blocks struck them from its list only if it had seen them scarce in the same run, with every other producer heard.
+Now whatever is on the list at a start is struck once a final quorum hold it. If that is wrong, because those pieces are damaged, the operator is asked again.
+
+**Tests.** `crates/sim/tests/cluster/holders.rs`, and [`backup/too_few_pieces_are_never_missing`](../../tests/regression/cases/backup/too_few_pieces_are_never_missing.py).

@@ -6,6 +6,9 @@
 //! What those cannot give is also asked of the followers that lead to an archive. A node that is asked
 //! from above asks only further down, so no two nodes keep each other's wants alive.
 //!
+//! A segment is *scarce* once all who claim it have answered with their pieces of a stripe, and those
+//! are too few. Silence, or an answer that a busy node could give, settles nothing.
+//!
 //! A client's want is *urgent*: it goes to every producer at once, so that silent ones cost no time.
 //! The rest ask as few as they must. A producer's links also carry its votes, so it gathers a few
 //! stripes at a time, keeps urgent ones to a rate, and rests after each other one for as long as it took.
@@ -21,6 +24,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::code::STRIPE_BYTES;
 use crate::context::{Context, TaskKind};
+use crate::holdings::Holders;
 use crate::message::{ArchiveMessage, Supply};
 use crate::segments::{Item, Need, SegmentStore};
 
@@ -70,6 +74,8 @@ struct Want {
     rounds: u64,
     next_round_ms: u64,
     pieces: BTreeMap<ProducerId, Vec<u8>>,
+    /// How many pieces each peer has answered with, since the last try at joining.
+    given: BTreeMap<Peer, usize>,
     joining: bool,
 }
 
@@ -105,6 +111,7 @@ impl Fetcher {
                 rounds: 0,
                 next_round_ms: 0,
                 pieces: BTreeMap::new(),
+                given: BTreeMap::new(),
                 joining: false,
             });
             (want.urgent, want.lapses_ms) = (want.urgent || urgent, now_ms + LAPSE_MS);
@@ -130,6 +137,7 @@ impl Fetcher {
             }
             (Supply::Pieces(_), Some(_)) if want.joining => return true,
             (Supply::Pieces(pieces), Some(stripe)) => {
+                want.given.insert(from, pieces.len());
                 return pieces.into_iter().all(|(id, piece)| {
                     let admitted = segment_store.code.admits(stripe, id, &piece);
                     want.pieces.extend(admitted.then_some((id, piece.bytes)));
@@ -148,6 +156,7 @@ impl Fetcher {
         context: &mut Context,
         segment_store: &Arc<SegmentStore>,
         (sources, below): (&[Peer], &[Peer]),
+        holders: &Holders,
         random: &mut ChaCha8Rng,
     ) {
         let (now_ms, is_producer) = (context.uptime_ms, segment_store.is_producer());
@@ -196,37 +205,60 @@ impl Fetcher {
                     self.urgent.spend(now_ms, cost, URGENT_BYTES_PER_S);
                 }
                 want.begun_ms.get_or_insert(now_ms);
-                want.join(context, segment_store);
+                want.join(context, segment_store, holders);
                 want.ask(context, segment_store, sources, random);
-                want.ask_below(context, below);
+                // A leaver that has only a spare place here is waited for too, so it must be asked.
+                let claimants =
+                    holders.followers_with(want.need.item.segment).filter(|_| is_producer);
+                want.ask_below(context, below.iter().copied().chain(claimants));
             }
         }
     }
 }
 
 impl Want {
-    /// Restores the stripe once there are enough pieces, this node's own among them.
-    fn join(&mut self, context: &mut Context, segment_store: &Arc<SegmentStore>) {
+    /// Restores the stripe once there are enough pieces, this node's own among them. If no more will
+    /// come, it tries its own damaged pieces too, which may be sound in this stripe.
+    fn join(
+        &mut self,
+        context: &mut Context,
+        segment_store: &Arc<SegmentStore>,
+        holders: &Holders,
+    ) {
         let (need, Some(stripe)) = (self.need, self.need.stripe) else { return };
-        // Its own pieces alone may be enough, if few producers are left. A single block has no pieces.
-        if self.joining || need.item.block.is_some() || self.missing(segment_store) > 0 {
+        // A single block has no pieces.
+        if self.joining || need.item.block.is_some() {
+            return;
+        }
+        // Its own pieces alone may be enough, if few producers are left.
+        let is_short = self.missing(segment_store) > 0;
+        let is_last_try = || {
+            segment_store.is_producer()
+                && self.rounds > 0
+                && holders.have_given_all(segment_store, need.item.segment, &self.given)
+        };
+        if is_short && !is_last_try() {
             return;
         }
         self.joining = true;
+        self.given.clear();
         let (segment_store, mut pieces) = (segment_store.clone(), std::mem::take(&mut self.pieces));
         let work = move || {
             pieces.extend(
                 segment_store.pieces(need).into_iter().map(|(id, piece)| (id, piece.bytes)),
             );
-            let bytes = segment_store.code.join(stripe, pieces);
-            bytes
-                .into_iter()
-                .for_each(|it| segment_store.cache.keep_stripe(need.item, Arc::new(it)));
-            Ok(())
+            let bytes = segment_store.code.join(stripe, pieces).map(Arc::new);
+            Ok(bytes.map(|it| segment_store.cache.keep_stripe(need.item, it)).is_some())
         };
-        // If this node's own piece was damaged, the next want knows, and asks for one more.
-        context.run(TaskKind::Read, work, move |archive, ()| {
-            archive.fetcher.met.insert(need.item);
+        context.run(TaskKind::Read, work, move |archive, is_joined| {
+            if is_joined || !is_short {
+                // If this node's own piece was damaged, the next want knows, and asks for one more.
+                archive.fetcher.met.insert(need.item);
+            } else {
+                archive.fetcher.wants.entry(need.item).and_modify(|want| want.joining = false);
+                archive.scarce.set(need.item.segment, true);
+                archive.fills.give_up(need.item.segment);
+            }
         });
     }
 
@@ -247,12 +279,12 @@ impl Want {
         &sources[..count]
     }
 
-    fn ask_below(&mut self, context: &mut Context, below: &[Peer]) {
+    fn ask_below(&mut self, context: &mut Context, below: impl Iterator<Item = Peer>) {
         let has_no_other_source = self.rounds > 0 || self.wanted_here_ms <= context.uptime_ms;
         if has_no_other_source && !self.joining && self.need.item.block.is_none() {
             let is_due =
                 |peer: &Peer| self.asked_below.get(peer).is_none_or(|&ms| context.reached(ms));
-            let to: Vec<_> = below.iter().copied().filter(is_due).collect();
+            let to = Vec::from_iter(BTreeSet::from_iter(below.filter(is_due)));
             self.asked_below
                 .extend(to.iter().map(|&it| (it, context.uptime_ms + UPSTREAM_TIMEOUT_MS)));
             let (item, urgent) = (self.need.item, self.urgent);

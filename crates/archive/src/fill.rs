@@ -75,6 +75,8 @@ struct Filling {
     /// Absent while a task has it.
     waiting: Option<(Method, Vec<Need>)>,
     progress_ms: u64,
+    /// Whether its segment has been found scarce since it began.
+    is_hopeless: bool,
 }
 
 #[derive(Default)]
@@ -95,10 +97,11 @@ impl Fills {
         self.filling.as_ref().map(|it| it.segment)
     }
 
-    /// The segments that have been tried in vain.
-    pub(crate) fn failed(&self) -> Ranges {
-        let failed = self.unfilled.iter().filter(|(_, retry)| retry.failures > 0);
-        failed.map(|(&segment, _)| segment..=segment).collect()
+    /// Ends the fill of a segment that cannot be had for now. It is tried again later.
+    pub(crate) fn give_up(&mut self, segment: u64) {
+        if let Some(filling) = self.filling.as_mut().filter(|it| it.segment == segment) {
+            filling.is_hopeless = true;
+        }
     }
 
     /// Notes whether a segment is to be fetched.
@@ -112,7 +115,7 @@ impl Fills {
         }
     }
 
-    /// Ends the wait of the `segments` that a holder has just come to offer.
+    /// Ends the wait of the `segments` that a holder has just begun or ceased to offer.
     pub(crate) fn hurry(&mut self, segments: &Ranges) {
         for range in segments.ranges() {
             for (_, retry) in self.unfilled.range_mut(range) {
@@ -155,7 +158,8 @@ impl Archive {
         if self.fills.filling.is_none() && context.reached(self.fills.idle_until_ms) {
             self.begin_fill(context, sources);
         }
-        let Some(Filling { segment, waiting, progress_ms }) = &mut self.fills.filling else {
+        let Some(Filling { segment, waiting, progress_ms, is_hopeless }) = &mut self.fills.filling
+        else {
             return;
         };
         let Some((method, needs)) = waiting.take() else { return };
@@ -169,7 +173,8 @@ impl Archive {
         let has_failed = match next.stripe {
             None => context.reached(since_ms + SEAL_PATIENCE_MS),
             Some(_) => {
-                context.reached(since_ms + STRIPE_PATIENCE_MS)
+                *is_hopeless
+                    || context.reached(since_ms + STRIPE_PATIENCE_MS)
                     || context.reached(since_ms + TURN_MS)
                         && self.has_untried_offer(segment, context.uptime_ms)
             }
@@ -214,8 +219,11 @@ impl Archive {
         let best_unsealed =
             || [ends, unsealed].iter().find_map(|it| fills.best(&self.store, it, now_ms));
         let scattered = offered.is_none().then(best_unsealed).flatten();
-        let chosen =
-            offered.or(scattered).or_else(|| fills.best(&self.store, &fills.segments, now_ms));
+        // Only asking shows whether the claimed pieces are enough.
+        let doubtful =
+            || fills.best(&self.store, &self.holders.sealed().without(&self.scarce), now_ms);
+        let any = || fills.best(&self.store, &fills.segments, now_ms);
+        let chosen = offered.or(scattered).or_else(doubtful).or_else(any);
         let Some(segment) = chosen else {
             let dues = fills.unfilled.values().map(|retry| retry.due_ms).filter(|&it| it > now_ms);
             let room_ms = Some(fills.no_room_until_ms).filter(|&it| it > now_ms);
@@ -235,8 +243,12 @@ impl Archive {
             return;
         }
         let method = patch.map_or(Method::Fill(Fill::new(segment)), Method::Patch);
-        self.fills.filling =
-            Some(Filling { segment, waiting: Some((method, Vec::new())), progress_ms: now_ms });
+        self.fills.filling = Some(Filling {
+            segment,
+            waiting: Some((method, Vec::new())),
+            progress_ms: now_ms,
+            is_hopeless: false,
+        });
     }
 
     /// Asks which blocks of a segment each producer has, if they have all of them between them.

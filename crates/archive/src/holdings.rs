@@ -60,7 +60,7 @@ pub struct Report {
     pub sealed: Ranges,
     /// The heights of the segments that a final quorum of producers are known to hold in that way.
     pub shared: Ranges,
-    /// The heights of the segments that it lacks, and that no holder can give. On a producer this is
+    /// The heights of the segments that it lacks or has damaged, and that no holder can give. On a producer this is
     /// empty until every other producer has been heard. On a follower it is always empty.
     pub missing: Ranges,
     /// The heights of the segments that it lacks and that its operator has given up.
@@ -94,6 +94,29 @@ impl Holders {
         self.0.values().fold(pieces, |all, it| all.with(&it.wholes(segment_store)))
     }
 
+    /// The followers that claim `segment`.
+    pub(crate) fn followers_with(&self, segment: u64) -> impl Iterator<Item = Peer> {
+        let claimants = self.0.iter().filter(move |(_, it)| it.sealed.contains(segment));
+        claimants.map(|(&peer, _)| peer).filter(|peer| peer.producer().is_none())
+    }
+
+    /// Whether some holders claim `segment`, and none has more of a stripe than it has `given`.
+    pub(crate) fn have_given_all(
+        &self,
+        segment_store: &SegmentStore,
+        segment: u64,
+        given: &BTreeMap<Peer, usize>,
+    ) -> bool {
+        let is_done = |(peer, it): (&Peer, &Holdings)| {
+            match segment_store.complete_in(&it.blocks).contains(segment) {
+                // A follower that answers with pieces may be fetching the whole from below.
+                true => peer.producer().is_none() && given.get(peer) == Some(&0),
+                false => !it.sealed.contains(segment) || given.contains_key(peer),
+            }
+        };
+        self.0.values().any(|it| it.sealed.contains(segment)) && self.0.iter().all(is_done)
+    }
+
     /// The heights of the blocks that at least `least` other producers have in full.
     pub(crate) fn blocks(&self, least: usize) -> Ranges {
         Ranges::common_to(least, self.producers().map(|it| &it.blocks))
@@ -107,13 +130,14 @@ impl Archive {
             Some(holdings) => self.holders.0.insert(from, holdings.clone()),
             None => self.holders.0.remove(&from),
         };
-        if let Some(Holdings { sealed, .. }) = holdings
-            && before.as_ref().is_none_or(|before| before.sealed != *sealed)
-        {
-            let gained = sealed.clone().without(&before.unwrap_or_default().sealed);
-            self.fills.hurry(&gained);
-            self.census.reopen(&gained);
-            self.is_shared_stale = true;
+        let (before, none) = (before.unwrap_or_default().sealed, Ranges::default());
+        let sealed = holdings.map_or(&none, |it| &it.sealed);
+        if before != *sealed {
+            let gained = sealed.clone().without(&before);
+            self.scarce = std::mem::take(&mut self.scarce).without(&gained);
+            // Without a holder that gave no answer, the others' answers may settle a segment.
+            self.fills.hurry(&gained.with(&before.without(sealed)));
+            self.is_shared_stale |= holdings.is_some();
         }
     }
 
@@ -165,11 +189,9 @@ impl Archive {
                 segment_store.set_shared(heard.map(|it| it.shared.clone()).unwrap_or_default());
             }
         }
-        if self.signer.is_none() || self.has_heard_all() {
-            let shared = segment_store.shared();
-            let past: Ranges = shared.last().map(|last| 0..=last).into_iter().collect();
-            self.thinned.extend(past.without(&shared).ranges());
-        }
+        let shared = segment_store.shared();
+        let past: Ranges = shared.last().map(|last| 0..=last).into_iter().collect();
+        self.thinned.extend(past.without(&shared).ranges());
     }
 
     /// Whether every other producer has told this one what it holds.
@@ -190,10 +212,10 @@ impl Archive {
     /// too few, and those whose blocks the producers have between them.
     pub(crate) fn obtainable(&self) -> Ranges {
         let blocks = self.holders.blocks(1).with(&self.store.held());
-        let followers = self.holders.0.iter().filter(|(peer, _)| peer.producer().is_none());
-        let scarce =
-            followers.fold(self.census.scarce.clone(), |all, (_, it)| all.without(&it.sealed));
-        self.holders.sealed().without(&scarce).with(&self.store.segment_store.complete_in(&blocks))
+        self.holders
+            .sealed()
+            .without(&self.scarce)
+            .with(&self.store.segment_store.complete_in(&blocks))
     }
 
     /// Those of the `absent` segments that every producer has said that it cannot give.
@@ -239,6 +261,7 @@ impl Archive {
     pub fn report(&self, caught_up: bool) -> Report {
         let (segment_store, absent) = (&self.store.segment_store, self.absent());
         let forgotten = absent.clone().within(&self.forgotten);
+        let ruined = segment_store.with_damaged_pieces().within(&self.scarce);
         let may_lack_more =
             (self.has_skipped() || !caught_up) && segment_store.share().next().is_some();
         let lacking = self
@@ -257,7 +280,8 @@ impl Archive {
             lacking_segments: lacking + u64::from(may_lack_more),
             forgotten_segments: forgotten.count(),
             unshared_segments: self.sharing.count() as u64,
-            missing: segment_store.heights_in(&self.missing(&absent.without(&forgotten))),
+            missing: segment_store
+                .heights_in(&self.missing(&absent.with(&ruined).without(&self.forgotten))),
             forgotten: segment_store.heights_in(&forgotten),
             sealed: segment_store.heights_in(&sealed),
             shared: segment_store.heights_in(&segment_store.shared()),

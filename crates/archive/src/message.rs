@@ -53,7 +53,7 @@ pub enum Supply {
     Seal(Arc<Seal>),
     /// A stripe.
     Whole(Arc<Vec<u8>>),
-    /// Pieces of a stripe.
+    /// The sound pieces of a stripe that the sender has, which may be none.
     Pieces(BTreeMap<ProducerId, Piece>),
 }
 

@@ -1,6 +1,8 @@
 //! What the holders' ranges decide: what is fetched first, who waits, and who may delete.
 
-use marrowgate_archive::ArchiveMessage;
+use std::sync::Arc;
+
+use marrowgate_archive::{ArchiveMessage, Supply, backup};
 use marrowgate_disk::{COPY_MARK, Disk, MemDisk};
 use marrowgate_replica::{Lookup, Message};
 use marrowgate_types::{Height, Ranges};
@@ -47,19 +49,80 @@ fn a_wiped_producer_has_every_segment_between_two_long_holes_before_it_is_ready(
     assert!(net.view(0).history.lacking_segments >= holes.count());
 }
 
-#[test]
-fn segments_that_are_beyond_repair_hold_up_no_older_one_and_no_time_out_excuses_them() {
+/// Segments 8 and 9 are beyond repair, though producers 1 to 3 each still claim a piece of them.
+fn with_ruined_pieces() -> Net {
     let mut net = frugal(4, 0);
     net.run_slots(40);
-    // Each producer still claims its piece of these.
     for (at, segment) in (1..4).flat_map(|at| [(at, 8), (at, 9)]) {
         let name = format!("piece-{segment:09}-{at}");
         net.nodes[at].disk.replace(&name, &[0; 64]).unwrap();
     }
+    net
+}
+
+#[test]
+fn segments_that_are_beyond_repair_hold_up_no_older_one_and_no_time_out_excuses_them() {
+    let mut net = with_ruined_pieces();
+    // One holder never says that it has looked, as if it were busy or ran release 0.5.0.
+    net.tamper = Some(Box::new(|from, _, message| match message {
+        Message::Archive(ArchiveMessage::Answer(item, Supply::Pieces(pieces)))
+            if from == 3 && pieces.is_empty() =>
+        {
+            Some(Message::Archive(ArchiveMessage::Answer(item, Supply::Nothing)))
+        }
+        other => Some(other),
+    }));
     wipe(&mut net, 0);
     net.until("it has the sound ones", 40_000, |net| (0..8).all(|it| has_piece(net, 0, it)));
     net.run_ms(300_000);
     assert!(net.view(0).voting && net.view(0).history.is_rebuilding);
+}
+
+#[test]
+fn blocks_whose_pieces_are_all_damaged_are_named_as_missing_by_every_producer() {
+    let mut net = with_ruined_pieces();
+    wipe(&mut net, 0);
+    net.until("it is ready", 40_000, |net| is_done_rebuilding(net, 0));
+    assert!((0..8).all(|it| has_piece(&net, 0, it)));
+    net.until("all name them", 10_000, |net| {
+        (0..4).all(|at| net.view(at).history.missing == Ranges::from(33..=40))
+    });
+}
+
+#[test]
+fn a_running_leavers_piece_counts_as_one_piece() {
+    let mut net = Net::set_up(4, 0, |setup| {
+        (setup.seats_change, setup.seeds, setup.segment_blocks) = (true, 4, 4);
+        (setup.settings.keep_blocks, setup.settings.checkpoint_blocks) = (Some(1), 2);
+    });
+    net.run_slots(32);
+    let removal = net.unseat(3);
+    net.approve(&removal, 0);
+    net.until("the removal", 30_000, |net| net.final_state().epoch().number == 1);
+    net.run_slots(16);
+    (0..4).for_each(|at| net.kill(at));
+    (0..3).for_each(|at| lose(&net, at, [1]));
+    assert!(has_piece(&net, 3, 1));
+    net.start(3);
+    (0..3).for_each(|at| net.start(at));
+    net.run_ms(60_000);
+    for at in 0..3 {
+        assert!(is_done_rebuilding(&net, at));
+        assert_eq!(net.view(at).history.missing, Ranges::from(5..=8));
+    }
+}
+
+#[test]
+fn a_producer_that_kept_its_piece_learns_that_blocks_came_back_while_it_was_stopped() {
+    for is_one_absent in [false, true] {
+        let mut net = frugal(4, 0);
+        net.run_slots(20);
+        (0..4).for_each(|at| net.kill(at));
+        let disk: Arc<dyn Disk> = Arc::new(net.nodes[0].disk.clone());
+        backup::forget(&disk, &net.nodes[0].config.backup_setup(), &(1..=4).into()).unwrap();
+        (0..4 - usize::from(is_one_absent)).for_each(|at| net.start(at));
+        net.until("it has struck them out", 20_000, |_| !backup::has_given_up(&*disk).unwrap());
+    }
 }
 
 #[test]
