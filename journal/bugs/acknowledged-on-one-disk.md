@@ -6,7 +6,7 @@ The project's own records admitted it.
 
 **Cause.** A node acknowledges once its own inbox is synced. See [second-holders.md](../second-holders.md).
 
-**No fix keeps the other promises.** A node that is cut off is promised to take transfers and cancels. It can reach no other disk, so whatever it acknowledges then is on its own alone. It must either
+**No fix kept the other promises.** A node that was cut off was promised to take transfers and cancels. It can reach no other disk, so whatever it acknowledges then is on its own alone. It must either
 refuse, or depend on that disk. The script is that very case: the follower is the only node that runs.
 
 **What was tried, and undone.** Every acknowledgement waited for a keeper, as a call to a locked contract does, and stood on one disk only if no peer was heard or none took it in 4 s.
@@ -24,10 +24,12 @@ and transactions were sent twice. A node that had just been cut off also answere
 
 **What narrows it.** A follower's transactions now leave it in a halt, when it has no place, and at any signal that stops it (F78, F144, F56).
 
-**Tests.** `tests/regression/run F3` shows the loss. `what_a_cut_off_node_acknowledged_survives_a_power_cut_and_a_state_sync` in `crates/sim/tests/cluster/admission.rs` demands the acknowledgement that a fix would have to refuse.
+**Tests.** `tests/regression/run F3`, and `a_node_that_knows_that_it_is_cut_off_acknowledges_no_transfer_and_sends_it_on_its_return` in `crates/sim/tests/cluster/admission.rs`.
 
 **Since then** the acknowledgement gives its `holders`, both clients resend in `wait` too, and the loss is part of the fault model. See [What an acknowledgement promises](../what-an-acknowledgement-promises.md).
 
-**Still open.** In 0.4.0 a case passed only because it accepted the loss if `holders` was 1. Its strict check is back, and is expected to fail.
+**Fix.** The promise that a cut-off node acknowledges was given up. A producer that hears no other, or a follower with no way to a producer, stores the transaction and sends it on its return, but answers `unknown` with the code `in_doubt`.
+The design said `not_ready`, which would have been wrong, since it tells clients that nothing was stored. A first try did the same for cancels. They are still acknowledged, since that never promises that one arrives in time, and people cancel in halts.
 
-[An unfinished fix](../../experiments/cut-off-acknowledgements/README.md) has a cut-off node store a transaction without acknowledging it.
+**The case changed.** It sent at the instant of the producer's death, and so raced with the follower's noticing: it passed once and failed once. Now it waits until the follower has no upstream.
+The moment before that is in [the fault model](../../docs/internals/consensus.md#fault-model).

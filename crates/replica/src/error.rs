@@ -108,8 +108,8 @@ pub enum Refusal {
     )]
     SpentElsewhere { retry_after_ms: u64 },
     #[error(
-        "this node holds the call, but no second node does yet, so it may or may not run: send the \
-         same bytes again in {retry_after_ms} ms, or to another node"
+        "this node holds the transaction, but no second node does yet, so it may or may not take \
+         effect: send the same bytes again in {retry_after_ms} ms, or to another node"
     )]
     Unshared { retry_after_ms: u64 },
     #[error("the signature is not the sender's: sign with the sender's key")]

@@ -262,6 +262,14 @@ class Net:
             broken(f"{words[:3]}: {done.stderr}{done.stdout}")
         return json.loads(done.stdout)
 
+    def store(self, i: int, *words: object) -> str:
+        """Sends through a node that is cut off, which stores the transaction and does not acknowledge it."""
+        done = self.attempt(*words, "--wait", "none", "--timeout", "2s", api=self.api(i))
+        id = capture(r"sending transaction ([0-9a-f]{64})", done.stderr)
+        if done.returncode == 0 or "no second node" not in done.stderr:
+            broken(f"{words[:3]} was not merely stored: {done.stderr}{done.stdout}")
+        return id
+
     def begin(self, state: str, *words: object, **options: Any) -> str:
         """Sends a call, and waits until a block has it in that state. That block may not be final yet."""
         sent = json.dumps(self.json(*words, "--wait", "none", **options))

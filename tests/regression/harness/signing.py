@@ -62,6 +62,13 @@ def submit(net: Net, i: int, signed: Sequence[Signed]) -> list[str]:
     return [it["id"] for it in reply["transactions"] if it["verdict"] == "accepted"] if status == 200 else []
 
 
+def store(net: Net, i: int, signed: Sequence[Signed]) -> list[str]:
+    """The same at a node that may be cut off, which stores what it does not acknowledge."""
+    status, reply = http(net.api(i) + "/v1/transactions", [it for _, it in signed], 30)
+    verdicts = reply["transactions"] if status == 200 else []
+    return [it["id"] for it in verdicts if it["verdict"] == "accepted" or it.get("code") == "in_doubt"]
+
+
 class Account:
     """The network's funded key, or else a new one with this many base units."""
 

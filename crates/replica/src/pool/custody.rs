@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
-use marrowgate_types::{Hash, Transaction, TxId, encode};
+use marrowgate_types::{Hash, Params, Transaction, TxId, encode};
 
 use super::window::{Name, Window};
 use super::{Around, Exchange};
@@ -94,8 +94,8 @@ struct Request {
     next_ms: u64,
 }
 
-fn unshared(io: &Io<'_>) -> Refusal {
-    Refusal::Unshared { retry_after_ms: io.params.block_time_ms.min(PATIENCE_MS) }
+pub(super) fn unshared(params: &Params) -> Refusal {
+    Refusal::Unshared { retry_after_ms: params.block_time_ms.min(PATIENCE_MS) }
 }
 
 impl Custody {
@@ -114,7 +114,7 @@ impl Custody {
 
     /// The verdict on a call that has been asked about before, if there is no need to ask again.
     pub(super) fn standing(&self, io: &Io<'_>, id: TxId) -> Option<Verdict> {
-        self.late.get(&id).map(|&is_kept| if is_kept { Ok(()) } else { Err(unshared(io)) })
+        self.late.get(&id).map(|&is_kept| if is_kept { Ok(()) } else { Err(unshared(io.params)) })
     }
 
     /// Whether calls have waited long for their turn on a follower's link.
@@ -264,7 +264,7 @@ impl Custody {
             }
             for Withheld { ticket, mut verdicts, provisional, kept } in answers.drain(..) {
                 for at in provisional.into_iter().filter(|_| !requests.is_empty()) {
-                    verdicts[at] = Err(unshared(&around.io));
+                    verdicts[at] = Err(unshared(around.io.params));
                 }
                 around.io.act(Action::Answer { ticket, verdicts, kept });
             }

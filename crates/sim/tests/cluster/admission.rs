@@ -247,3 +247,18 @@ fn a_stream_of_lone_transactions_takes_at_most_a_hundred_syncs_a_second() {
     assert!(syncs <= 105, "{syncs} syncs");
     net.until_paid(ALICE, 2_000);
 }
+
+#[test]
+fn a_node_that_knows_that_it_is_cut_off_acknowledges_no_transfer_and_sends_it_on_its_return() {
+    for node in [3, 4] {
+        let mut net = Net::new(4, 1);
+        net.partition([node]);
+        net.run_ms(10_000);
+        net.pay_cut_off(node, ALICE, 7);
+        net.crash(node);
+        net.partition([]);
+        net.start(node);
+        net.until_paid(ALICE, 7);
+        net.pay(node, ALICE, 1);
+    }
+}

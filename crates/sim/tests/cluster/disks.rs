@@ -79,7 +79,7 @@ fn damage_in_the_inbox_costs_one_record_and_lets_no_forged_transaction_in() {
     // With its own frame lost, a payload that imitates a record at the right offset passes for one.
     let theft = net.sign(Action::Transfer { to: ALICE, amount: Amount(1_000) });
     let forged = Transaction::new(theft.body().clone(), Signature::ZERO).unwrap();
-    [5, 7].into_iter().for_each(|count| net.pay(0, ALICE, count));
+    [5, 7].into_iter().for_each(|count| net.pay_cut_off(0, ALICE, count));
     net.kill(0);
     net.audit.damaged(0);
     let (disk, name) = (net.nodes[0].disk.clone(), net.files(0, "inbox-").remove(0));

@@ -136,6 +136,7 @@ fn assert_no_siege(stopped: &[usize], mesh_carries_messages: bool) {
     assert!((20..=20 * 10).contains(&joins), "{joins} requests from 20 followers in 10 s");
     net.tamper = None;
     stopped.iter().for_each(|&producer| net.start(producer));
+    net.run_slots(1);
     net.pay(1, ALICE, 1);
     net.until_paid(ALICE, 1);
 }

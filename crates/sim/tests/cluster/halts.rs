@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use marrowgate_replica::{Event, HeldBatch, Lane, Message, Relation, Settings};
+use marrowgate_replica::{Event, HeldBatch, Lane, Message, Refusal, Relation, Settings};
 use marrowgate_types::{Action, Batch, BatchKind, Nonce, ProducerId, Units};
 
 use crate::ALICE;
@@ -64,7 +64,7 @@ fn in_a_halt_the_last_producer_takes_the_cancels_of_more_followers_than_it_would
         net.until("the producer has it", 500, |net| net.replica(0).pool().contains(cancel.id()));
     }
     (1..4).for_each(|at| net.start(at));
-    net.pay(0, ALICE, 1);
+    net.pay_cut_off(0, ALICE, 1);
     net.until_paid(ALICE, 1);
     assert!(related(&net, 0, Relation::Downstream).len() <= 6);
 }
@@ -99,7 +99,7 @@ fn what_a_follower_acknowledged_reaches_a_block_though_it_never_gets_a_place_aga
         let paid = |net: &Net| net.view(0).finalized.state.balance(ALICE).unwrap().0;
         net.until("it is paid", 30_000, |net| paid(net) == 5);
         if !restarts {
-            net.pay(3, ALICE, 1);
+            net.pay_cut_off(3, ALICE, 1);
             net.until("a later one is paid", 30_000, |net| paid(net) == 6);
         }
         assert!(related(&net, 3, Relation::Upstream).is_empty());
@@ -138,10 +138,8 @@ fn a_leader_whose_votes_come_back_before_its_batches_proposes_nothing_that_was_c
         net.run_ms(2_000);
         let payment = net.transfers(ALICE, 1).remove(0);
         let cancel = net.sign(Action::Cancel { nonce: payment.body().nonce });
-        assert_eq!(
-            [net.submit(2, vec![payment]), net.submit(0, vec![cancel])],
-            [[Ok(())], [Ok(())]]
-        );
+        assert!(matches!(net.submit(2, vec![payment])[..], [Err(Refusal::Unshared { .. })]));
+        assert_eq!(net.submit(0, vec![cancel]), [Ok(())]);
         net.run_ms(2_000);
         net.tamper = Some(Box::new(|from, to, it| {
             (from != 2 && to != 2 || it.lane() != Lane::Batches).then_some(it)

@@ -180,6 +180,16 @@ impl Net {
         assert_eq!(self.submit(at, transfers), vec![Ok(()); count]);
     }
 
+    /// The same at a node that is cut off, which must store them and acknowledge none.
+    pub(crate) fn pay_cut_off(&mut self, at: usize, to: Address, count: usize) {
+        let transfers = self.transfers(to, count);
+        let verdicts = self.submit(at, transfers);
+        assert!(
+            verdicts.iter().all(|it| matches!(it, Err(Refusal::Unshared { .. }))),
+            "{verdicts:?}"
+        );
+    }
+
     /// Runs until every running node is ready and has `address` at exactly `balance`, final.
     #[track_caller]
     pub(crate) fn until_paid(&mut self, address: Address, balance: u128) {

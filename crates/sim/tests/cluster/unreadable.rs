@@ -122,7 +122,7 @@ fn transfers_in_an_unreadable_inbox_are_made_once_it_can_be_read() {
     for bytes in &PLACES {
         let mut net = Net::new(4, 0);
         (1..4).for_each(|at| net.kill(at));
-        (0..10).for_each(|_| net.pay(0, ALICE, 10));
+        (0..10).for_each(|_| net.pay_cut_off(0, ALICE, 10));
         restart_failing(&mut net, 0, "inbox-", bytes);
         (1..4).for_each(|at| net.start(at));
         net.until("it is ready", 30_000, |net| net.view(0).ready);

@@ -16,7 +16,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, say, verdict, wait_for
 from harness.cluster import Cluster
-from harness.signing import COIN, Account, cancel, submit, transfer
+from harness.signing import COIN, Account, cancel, store, submit, transfer
 
 net = Cluster(4, block_time="2s")
 payer = Account(net, 100 * COIN)
@@ -30,7 +30,7 @@ for attempt in range(8 if CONTROL else 30):
     undo = payer.sign(cancel(payment[1]["nonce"]))
     net.isolate(2)
     time.sleep(2.3)
-    assert submit(net, 2, [payment]) and submit(net, 2 if CONTROL else 0, [undo])
+    assert store(net, 2, [payment]) and submit(net, 2 if CONTROL else 0, [undo])
     accepted, halted = time.time(), net.height()
     time.sleep(4.1 + attempt % 4 * 0.15)
     assert net.height() == halted

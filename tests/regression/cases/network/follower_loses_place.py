@@ -1,4 +1,4 @@
-"""A transfer that a follower acknowledged never reaches a block, because a newcomer took the follower's place
+"""A transfer that a follower stored never reaches a block, because a newcomer took the follower's place
 while it was cut off.
 
 One producer and three followers that advertise no address, which is the default. One is cut off, and takes a
@@ -24,11 +24,11 @@ shop = net.payee("shop")
 assert until(lambda: net.get(f"/v1/accounts/{shop}", 3).get("balance") == "1", 20)
 net.isolate(3)
 time.sleep(9)
-id = net.json("transfer", shop, 5, "--wait", "none", api=net.api(3))["id"]
+net.store(3, "transfer", shop, 5)
 if not CONTROL:
     net.start(4)
     assert net.ready(4) == "ready"
 net.cut([])
 landed = until(lambda: net.balance(shop) > 1, 90)
 say([net.state(i) for i in range(4)], net.log(3, 2))
-verdict(not landed, "90 s after the repair no block holds the acknowledged transfer", "it landed")
+verdict(not landed, "90 s after the repair no block holds the stored transfer", "it landed")

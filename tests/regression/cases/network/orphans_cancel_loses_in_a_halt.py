@@ -13,7 +13,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, verdict
 from harness.net import Net
-from harness.signing import Account, cancel, submit, transfer
+from harness.signing import Account, cancel, store, submit, transfer
 
 net = Net(4)
 for seed in range(12):
@@ -22,7 +22,7 @@ for seed in range(12):
 payer, payee = Account(net, 10**9), someone("payee")
 net.kill(1, 2, 3)
 time.sleep(8)
-payments = submit(net, 0, [payer.sign(transfer(payee, 1_000)) for _ in range(6)])
+payments = store(net, 0, [payer.sign(transfer(payee, 1_000)) for _ in range(6)])
 for nonce in range(6):
     assert submit(net, 4 + nonce % 3 if CONTROL else 10 + nonce, [payer.sign(cancel(nonce))])
 time.sleep(20)

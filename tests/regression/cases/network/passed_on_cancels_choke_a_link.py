@@ -16,7 +16,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, say, sh, verdict, wait_for
 from harness.cluster import Cluster
-from harness.signing import Account, Signed, cancel, submit, transfer
+from harness.signing import Account, Signed, cancel, store, submit, transfer
 
 PRODUCERS, COUNT, MBIT = [int(it) for it in sys.argv[1:] if it.isdigit()] or (16, 20_000, 10)
 UP, DOWN = range(1, PRODUCERS // 2 + 1), range(PRODUCERS // 2 + 1, PRODUCERS)
@@ -27,7 +27,10 @@ undos = [payer.sign(cancel(it["nonce"])) for _, it in payments]
 
 
 def offer(node: int, signed: list[Signed]) -> int:
-    return sum(len(submit(net, node, signed[at : at + 500])) for at in range(0, len(signed), 500))
+    return sum(
+        len((store if node == 0 else submit)(net, node, signed[at : at + 500]))
+        for at in range(0, len(signed), 500)
+    )
 
 
 def total(metric: str) -> int:

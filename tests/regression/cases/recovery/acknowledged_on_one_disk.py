@@ -1,7 +1,7 @@
 """A transfer that a node has acknowledged is lost with that node's disk, if it has not spread yet.
 
-A follower acknowledges it while its producer is down, and then loses its disk. With --control it keeps the
-disk.
+A follower that knows that its producer is down acknowledges it, and then loses its disk. With --control it
+keeps the disk. The moment before a node knows is in the fault model.
 """
 
 import shutil
@@ -15,6 +15,7 @@ net, payee = Net(1, 1), someone("payee")
 payer = Account(net, 10 * COIN)
 wait_for(lambda: net.get(f"/v1/accounts/{payer.address}", 1).get("balance") == str(10 * COIN))
 net.kill(0)
+wait_for(lambda: net.metrics(1)["upstream_peers"] == 0)
 signed = [payer.sign(transfer(payee, 5))]
 if not until(lambda: submit(net, 1, signed), 20):
     verdict(False, "the follower acknowledged nothing by itself")

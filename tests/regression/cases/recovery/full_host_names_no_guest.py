@@ -12,7 +12,7 @@ import time
 
 from harness.case import CONTROL, say, verdict
 from harness.changing import Changing
-from harness.signing import Account, cancel, submit, transfer
+from harness.signing import Account, cancel, store, submit, transfer
 
 COUNT = 60 if CONTROL else 70
 net, followers = Changing(4, COUNT, "2s", start=False), range(4, 4 + COUNT)
@@ -23,7 +23,7 @@ payer, payee = Account(net, 10**9), net.payee("payee")
 time.sleep(3)
 net.kill(1, 2, 3)
 time.sleep(5)
-payments = submit(net, 0, [payer.sign(transfer(payee, 1_000)) for _ in followers])
+payments = store(net, 0, [payer.sign(transfer(payee, 1_000)) for _ in followers])
 assert len(payments) == COUNT
 net.kill(0)
 for nonce, i in enumerate(followers):

@@ -1,7 +1,7 @@
 """SIGTERM while a node replays its log at a start: it exits 0 at once, hands over nothing that it has
 acknowledged, and logs nothing.
 
-A follower acknowledges a transfer while its producer is paused, and crashes. Its supervisor starts it again,
+A follower stores a transfer while its producer is paused, and crashes. Its supervisor starts it again,
 and the operator retires it with SIGTERM a moment later. The producer is up by then. With --control the
 SIGTERM comes once the node is ready.
 """
@@ -21,8 +21,8 @@ assert net.ready(1) == "ready"
 time.sleep(2)
 net.kill(0)
 time.sleep(4)
-paid = net.json("transfer", payee, 5, "--wait", "none", api=net.api(1))["id"]
-say("the follower has acknowledged", paid, "while the producer is down")
+paid = net.store(1, "transfer", payee, 5)
+say("the follower has stored", paid, "while the producer is down")
 net.kill(1)
 net.start(0)
 assert net.ready(0) == "ready"

@@ -15,7 +15,7 @@ import time
 from harness.case import CONTROL, say, until, verdict, wait_for
 from harness.membership import Key, Member, cooperative
 from harness.net import Net
-from harness.signing import submit
+from harness.signing import store
 
 net = Net(2)
 treasury = cooperative(net, 3)
@@ -33,7 +33,7 @@ if not CONTROL:
     say(f"the chain has made {net.height() - height} blocks, and halts again")
 
 objection = member.sign((b"\x11\3", {"type": "keys", "change": {"type": "object"}}))
-assert until(lambda: submit(net, 0, [objection]), 5)
+assert until(lambda: store(net, 0, [objection]), 5)
 say("the objection is accepted, and the account has", until(lambda: net.get(keys).get("waiting"), 5))
 time.sleep(12)
 net.signal(signal.SIGCONT, 1)

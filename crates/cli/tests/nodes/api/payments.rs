@@ -110,7 +110,8 @@ fn a_cancel_in_a_halt_says_that_it_may_lose_and_is_paid_from_what_it_frees() {
     let sent = signer
         .sign_with(marrowgate_types::Nonce(1 << 52), super::harness::pay(shop, 99_999_945))
         .unwrap();
-    block_on(net.client(0).submit(std::slice::from_ref(&sent))).unwrap();
+    let hasty = net.client(0).with_patience(std::time::Duration::ZERO);
+    block_on(hasty.submit(std::slice::from_ref(&sent))).expect_err("it only stores it");
     let id = sent.id();
     let cancel = net.run(&format!("cancel {id} --key payer.json --wait none"));
     assert!(cancel.succeeded && cancel.out.contains("may still lose"), "{}", cancel.err);
@@ -233,11 +234,12 @@ fn the_name_that_a_transfer_prints_first_finishes_it_from_another_machine() {
 #[test]
 fn of_like_transfers_that_are_started_together_on_one_machine_only_one_is_sent() {
     let (net, shop) = (cut_off_follower(), user(1).address());
-    let pay = format!("transfer {shop} 10 --wait none --api {}", net.apis(&[1]));
+    let pay = format!("transfer {shop} 10 --wait none --timeout 2s --api {}", net.apis(&[1]));
     let runs = std::thread::scope(|scope| {
         [(); 8].map(|()| scope.spawn(|| net.run(&pay))).map(|it| it.join().unwrap())
     });
-    let (sent, refused): (Vec<_>, Vec<_>) = runs.iter().partition(|it| it.succeeded);
+    let (sent, refused): (Vec<_>, Vec<_>) =
+        runs.iter().partition(|it| it.err.contains("sending transaction"));
     assert_eq!(sent.len(), 1);
     for run in refused {
         assert_eq!(run.advised_name(), word_after(sent[0], "add --id"));
@@ -319,7 +321,19 @@ fn a_cancel_whose_outcome_is_unknown_advises_the_same_cancel_and_not_its_own() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_takes_a_payment_only_to_an_address_that_it_knows() {
+fn payments_that_a_cut_off_node_only_stores_go_on_to_the_next_node() {
+    let net = cut_off_follower();
+    block_on(net.until_cut_off(1));
+    // A list is sent with no read before it, which would move the client by itself.
+    let sent = [0, 1]
+        .map(|it| net.sign_with_nonce(1 << 52 | it, super::harness::pay(user(1).address(), 10)));
+    let client = marrowgate_client::Client::new(&net.apis(&[1, 0])).unwrap();
+    block_on(client.submit(&sent)).unwrap();
+    assert!(block_on(net.client(0).transaction(sent[0].id())).unwrap().is_some());
+}
+
+#[test]
+fn a_node_that_is_cut_off_stores_a_payment_only_to_an_address_that_it_knows() {
     let net = Network::start(&Plan { relays: true, ..plan(1, 1) });
     let known = user(2).address();
     net.json(&format!("transfer {known} 1 --api {}", net.apis(&[1])));
@@ -331,7 +345,8 @@ fn a_node_that_is_cut_off_takes_a_payment_only_to_an_address_that_it_knows() {
     for unknown in [register.as_str().unwrap(), &user(1).address().to_string()] {
         net.run(&format!("transfer {unknown} {hasty}")).assert_error("only a current node knows");
     }
-    net.json(&format!("transfer {known} {hasty}"));
+    net.run(&format!("transfer {known} {hasty}")).assert_error("is unknown");
+    assert_eq!(net.devnet.node(1).status().unwrap().pending, 1);
 }
 
 /// The transfer of 10 coins that releases before 0.3.0 make for this name.
@@ -437,7 +452,9 @@ fn a_payment_that_is_refused_for_want_of_money_leaves_its_name_free() {
 fn a_transfer_that_was_not_waited_for_is_not_made_again_until_its_outcome_is_shown() {
     let (net, shop) = (cut_off_follower(), user(1).address());
     let pay = format!("transfer {shop} 10 --wait none");
-    let id = net.json(&format!("{pay} --api {}", net.apis(&[1])))["id"].take();
+    // The follower acknowledges it only if it has yet to notice that it is cut off.
+    let first = net.run(&format!("{pay} --timeout 2s --api {}", net.apis(&[1])));
+    let id = json!(word_after(&first, "sending transaction"));
     let again = net.run(&pay);
     again.assert_error(&format!("unresolved: transaction {}", id.as_str().unwrap()));
     again.assert_error("--id");

@@ -94,9 +94,10 @@ async fn a_client_that_waits_sends_again_what_was_lost_with_its_only_holder() {
     let net = Network::start(&plan(1, 1));
     let (client, sent) = (net.client(1), transfers(&net, 2));
     client.send(&sent[0], FINAL, |_| {}).await.unwrap();
-    net.devnet.node(0).kill().unwrap();
+    // The follower takes seconds to notice a pause, and acknowledges meanwhile.
+    net.devnet.node(0).pause().unwrap();
     client.submit(&sent[1..]).await.unwrap();
-    net.devnet.node(1).kill().unwrap();
+    [1, 0].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
     net.devnet.node(1).wipe().unwrap();
     net.devnet.start_all().unwrap();
     let ended = client.wait(sent[1].id(), FINAL, |_| {}).await.unwrap();
@@ -132,7 +133,8 @@ async fn what_became_final_in_blocks_that_a_state_sync_skipped_is_not_called_pen
     let net = Network::start(&plan);
     let sent = transfers(&net, 1_000);
     net.devnet.node(0).kill().unwrap();
-    net.client(1).submit(&sent).await.unwrap();
+    net.client(1).try_submit(&sent).await.unwrap();
+    until(async || (net.devnet.node(1).status().unwrap().pending == 1_000).then_some(())).await;
     net.devnet.node(1).kill().unwrap();
     net.devnet.node(0).start().unwrap();
     net.client.send_all(&sent, FINAL, |_| {}).await.unwrap();

@@ -12,6 +12,7 @@ use super::pool::{Contents, Share, Standing, defence};
 use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{MAX_RIVALS, relayed_cancel_blocks_left, urgent_pool_weight};
+use crate::pool::custody::unshared;
 use crate::pool::overload::Budgets;
 use crate::{Door, Halt, HeldBatch, Peer, Refusal};
 
@@ -127,7 +128,9 @@ impl Inbox {
                     sitting.report.full_for_ms = Some(*retry_after_ms);
                 }
                 answer.waiting.extend((waits == Ok(true)).then(|| (at, transaction.clone())));
-                answer.verdicts.push(waits.map(drop));
+                answer.verdicts.push(
+                    waits.and_then(|waits| self.acknowledge(transaction, waits, source, room)),
+                );
             }
             sitting.report.answers.push(answer);
         }
@@ -139,6 +142,25 @@ impl Inbox {
         }
         self.admission = Some(admission);
         Ok(self.finish(report))
+    }
+
+    /// The verdict on a transaction that has been stored. A node that is cut off sends it when it can,
+    /// but would lose it with its disk, so the client must keep trying. A call that `waits` gets its
+    /// verdict from a keeper, and an acknowledgement never promises that a cancel arrives in time.
+    fn acknowledge(
+        &self,
+        transaction: &Transaction,
+        waits: bool,
+        source: Source,
+        room: Budgets,
+    ) -> Verdict {
+        let is_cancel = matches!(transaction.body().action, Action::Cancel { .. });
+        match source {
+            Source::Client(_) if room.is_cut_off && !waits && !is_cancel => {
+                Err(unshared(&self.epoch.params))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn admit_from_lobby(&mut self, sitting: &mut Sitting) -> Result<(), Halt> {

@@ -86,6 +86,8 @@ pub(crate) struct Measures {
     pub(crate) other_cancels: Units,
     /// Whether a node between this follower and the producers may soon have to drop a forwarded cancel.
     pub(crate) upstream_refuses_cancels: bool,
+    /// Whether it needs another node to get its transactions into a block, and reaches none.
+    pub(crate) is_cut_off: bool,
 }
 
 impl Measures {
@@ -114,10 +116,11 @@ pub(crate) struct Budgets {
     waiting_bytes: usize,
     /// What blocks will take in good time of this node's calls to locked contracts.
     pub(crate) line_bytes: u64,
-    /// These three are as measured.
+    /// These four are as measured.
     pub(crate) own_cancels: Units,
     pub(crate) other_cancels: Units,
     pub(crate) upstream_refuses_cancels: bool,
+    pub(crate) is_cut_off: bool,
 }
 
 impl Budgets {
@@ -136,6 +139,7 @@ impl Budgets {
             own_cancels,
             other_cancels,
             upstream_refuses_cancels,
+            is_cut_off: measures.is_cut_off,
         }
     }
 
