@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use marrowgate_treasury::load::{self, Churn};
 use marrowgate_types::{Action, Address, Amount, Call, Units};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::delivery::Operation;
@@ -25,7 +25,7 @@ const LARGE_TIP: Amount = Amount(100);
 const SPARE_MIB: u16 = 2;
 
 /// What happened to the waiting calls.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct WaitingFigures {
     /// The most that waited at once.
     pub longest_line: usize,

@@ -17,8 +17,8 @@ const MONTH_MS: u64 = 30 * 86_400_000;
 pub(super) struct Inviter(SecretKey);
 
 impl Inviter {
-    pub(super) fn new() -> Self {
-        Self(marrowgate_keyfile::generate())
+    pub(super) fn new(population: &Population) -> Self {
+        Self(population.key(0, Purpose::Inviter))
     }
 
     /// The board's order that approves an invitation for every member.

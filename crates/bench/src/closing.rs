@@ -32,11 +32,11 @@ pub(super) async fn drain(run: &Run) -> u64 {
     loop {
         let (count, all_excused) = {
             let record = run.record.lock();
-            let mut in_flight = record.in_flight.values();
+            let own = || record.in_flight.values().filter(|sent| sent.is_own());
             (
-                in_flight.len() + record.untold.len(),
+                own().count() + record.untold.len(),
                 record.untold.is_empty()
-                    && in_flight.all(|sent| {
+                    && own().all(|sent| {
                         !sent.held && sent.acknowledged.is_some() && excused(sent.node)
                     }),
             )
@@ -53,7 +53,7 @@ pub(super) async fn drain(run: &Run) -> u64 {
     }
     let mut record = run.record.lock();
     let mut lost_with_disk = 0;
-    let mut missing: Vec<_> = record.in_flight.drain().collect();
+    let mut missing: Vec<_> = record.in_flight.extract_if(|_, sent| sent.is_own()).collect();
     // Only the first violations are shown, and a loss matters more than a delay or a refusal.
     missing.sort_by_key(|(_, sent)| (sent.acknowledged.is_none(), sent.held));
     for (id, sent) in missing {

@@ -55,15 +55,15 @@ impl Connections {
         }))
     }
 
-    /// A connection, and whether all were in use so that it had to be waited for.
-    pub(super) async fn take(self: &Arc<Self>) -> (Connection, bool) {
-        let free = self.permits.clone().try_acquire_owned().ok();
-        let has_waited = free.is_none();
-        let permit = match free {
-            Some(permit) => permit,
-            None => self.permits.clone().acquire_owned().await.expect("it is never closed"),
-        };
-        (Connection { pool: self.clone(), open: None, _permit: permit }, has_waited)
+    /// A connection, unless all are in use.
+    pub(super) fn try_take(self: &Arc<Self>) -> Option<Connection> {
+        let permit = self.permits.clone().try_acquire_owned().ok()?;
+        Some(Connection { pool: self.clone(), open: None, _permit: permit })
+    }
+
+    pub(super) async fn take(self: &Arc<Self>) -> Connection {
+        let permit = self.permits.clone().acquire_owned().await.expect("it is never closed");
+        Connection { pool: self.clone(), open: None, _permit: permit }
     }
 
     /// An idle connection to `node`. Otherwise it makes room for a new one.

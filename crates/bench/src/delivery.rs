@@ -7,15 +7,18 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use marrowgate_client::api::{ErrorCode, Outcome, Verdict};
 use marrowgate_client::{Error, Refusal};
-use marrowgate_types::{Action, Height, Nonce, Transaction};
+use marrowgate_types::{Action, Height, Nonce, Oversized, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 use super::book::Pays;
+use super::cue::Cue;
 use super::member;
+use super::population::Origin;
 use super::record::{Effect, Ms, Progress, Told};
 use super::run::{RETRY_PAUSE, Run};
 use super::senders::Senders;
+use super::witness::Witness;
 
 /// When a sender that resends first looks whether it still has anything to watch. The pause then
 /// doubles, or the senders of a long stall would take all of the bench's time.
@@ -200,18 +203,33 @@ pub(super) struct Operation {
 }
 
 impl Operation {
-    /// Sends `action`. If it succeeds, the book credits account `i` with `pays[i]`.
-    pub(super) fn paying(run: &Arc<Run>, action: Action, pays: Option<Pays>) -> Self {
-        let transaction = run.operator.sign(action).expect("the bench's transactions are small");
-        let nonce = transaction.body().nonce;
+    fn new(nonce: Nonce, pays: Option<Pays>) -> (Self, Effect) {
         let (sender, progress) = watch::channel(Progress::default());
-        let effect = Effect::Operation { progress: sender, pays };
+        (Self { nonce, progress }, Effect::Operation { progress: sender, pays })
+    }
+
+    fn deliver(run: &Arc<Run>, signed: Result<Transaction, Oversized>, pays: Option<Pays>) -> Self {
+        let transaction = signed.expect("the bench's transactions are small");
+        let (operation, effect) = Self::new(transaction.body().nonce, pays);
         deliver(run, vec![Outgoing { due: run.now(), transaction, effect }], None);
-        Self { nonce, progress }
+        operation
+    }
+
+    /// Sends `action` as `cue`. If it succeeds, the book credits account `i` with `pays[i]`.
+    pub(super) fn paying(run: &Arc<Run>, cue: Cue, action: Action, pays: Pays) -> Self {
+        let nonce = cue.nonce(&run.population.origin);
+        Self::deliver(run, run.operator.sign_with(nonce, action), Some(pays))
+    }
+
+    /// The same, as a part that does not send it follows it.
+    pub(super) fn expect(witness: &Witness, origin: &Origin, cue: Cue, pays: Pays) -> Self {
+        let (operation, effect) = Self::new(cue.nonce(origin), Some(pays));
+        witness.expected.lock().insert(operation.nonce, effect);
+        operation
     }
 
     pub(super) fn send(run: &Arc<Run>, action: Action) -> Self {
-        Self::paying(run, action, None)
+        Self::deliver(run, run.operator.sign(action), None)
     }
 
     pub(super) fn cancel(&self, run: &Arc<Run>) {

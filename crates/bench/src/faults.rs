@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,7 +17,7 @@ use marrowgate_types::Epochs;
 const BEFORE_SLOT: Duration = Duration::from_millis(5);
 
 /// One fault as it happened.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FaultFigures {
     /// What happened.
     pub action: Harm,

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use marrowgate_types::Height;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::record::{Ms, Record};
 use super::report::percentile;
@@ -14,7 +14,7 @@ use super::roster::Roster;
 use marrowgate_devnet::Role;
 
 /// The followers' lag: from the producers serving a final block until a follower does.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FollowerFigures {
     /// Over every follower and block.
     pub lag: Lag,
@@ -25,7 +25,7 @@ pub struct FollowerFigures {
 }
 
 /// A summary of lags.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lag {
     /// The median.
     pub p50_ms: u32,
@@ -36,7 +36,7 @@ pub struct Lag {
 }
 
 /// The followers' lag at one block.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BlockLag {
     /// The block.
     pub height: Height,
@@ -50,7 +50,7 @@ pub struct BlockLag {
 }
 
 /// A loss, timed from the last block that most of the lost announced, which is at most a slot early.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LossFigures {
     /// How many went silent.
     pub lost: usize,

@@ -10,12 +10,15 @@ mod book;
 mod claims;
 mod closing;
 mod connections;
+mod cue;
 mod delivery;
 mod faults;
 mod followers;
 mod list;
 mod machine;
 mod member;
+mod merge;
+mod part;
 mod payout;
 mod population;
 mod reads;
@@ -36,15 +39,17 @@ mod traffic;
 mod usage;
 mod waits;
 mod watch;
+mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures_util::future::OptionFuture;
 use marrowgate_client::{Client, Signer};
 use marrowgate_node::{now, raise_open_file_limit};
-use marrowgate_types::{Genesis, Height, Timestamp};
+use marrowgate_types::{ChainId, Genesis, Height, Timestamp};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -53,10 +58,14 @@ pub use self::background::WaitingFigures;
 use self::book::Book;
 use self::claims::Inviter;
 use self::connections::Connections;
+use self::cue::{Cue, Cues};
+use self::delivery::Operation;
 pub use self::faults::FaultFigures;
 pub use self::followers::{BlockLag, FollowerFigures, Lag, LossFigures};
 pub use self::list::ListFigures;
 pub use self::machine::MachineFigures;
+pub use self::merge::merge;
+pub use self::part::Part;
 pub use self::payout::PayoutFigures;
 use self::population::{Origin, Population};
 use self::record::Record;
@@ -71,13 +80,14 @@ pub use self::scenario::{
 };
 use self::script::Props;
 use self::senders::Senders;
-use self::setup::{Loaded, Setup};
+use self::setup::{Loaded, Setup, Stage};
 pub use self::stages::StageFigures;
 pub use self::tally::TallyFigures;
 use self::target::Nodes;
 pub use self::target::Target;
 pub use self::usage::Usage;
 pub use self::waits::Waits;
+use self::witness::Witness;
 use marrowgate_devnet::Devnet;
 
 /// The open files that the bench needs besides its members' connections and its readers'.
@@ -108,7 +118,8 @@ pub async fn prepare(
 ) -> anyhow::Result<()> {
     ensure!(!Loaded::is_in(dir), "{} is prepared already", dir.display());
     let Opened { devnet, client, operator, genesis, .. } = open(scenario, target, news).await?;
-    let population = block_in_place(|| Population::new(Origin::new(scenario, genesis.chain())));
+    let population =
+        block_in_place(|| Population::new(Origin::new(scenario, genesis.chain()), scenario));
     let loaded = Setup { client: &client, operator: &operator, news }.load(&population).await?;
     block_in_place(|| devnet.iter().try_for_each(Devnet::stop))?;
     loaded.save(dir)
@@ -144,7 +155,7 @@ async fn open(
          those, raise `ulimit -n`, or split the load into more parts"
     );
     let Nodes { devnet, urls, key, homes } = block_in_place(|| target.open(scenario, news))?;
-    let homes = scenario.replacement.as_ref().map(|_| {
+    let homes = scenario.replacement.as_ref().filter(|_| scenario.part.is_first()).map(|_| {
         homes.context("a replacement needs the producers' keys: name their folder with --homes")
     });
     let homes = homes.transpose()?;
@@ -162,6 +173,57 @@ async fn open(
     Ok(Opened { devnet, clients, senders, connections, client, genesis, operator, operators })
 }
 
+/// What this part will do once the load begins.
+enum Role<'a> {
+    First(Props<'a>),
+    /// It follows the first's payout, if there is one.
+    Other(Option<Operation>),
+}
+
+impl<'a> Role<'a> {
+    /// Works out what the payout and the list pay. That takes seconds among millions of members.
+    fn new(
+        (scenario, population): (&Scenario, &Population),
+        witness: Option<&Witness>,
+        operators: Option<Operators>,
+        devnet: Option<&'a Devnet>,
+    ) -> Self {
+        let pays = scenario.payout.is_some().then(|| payout::amounts(population));
+        let Some(witness) = witness.filter(|_| !scenario.part.is_first()) else {
+            let rows = scenario.list.as_ref().map(|it| list::Rows::new(it, population));
+            return Self::First(Props { pays, rows, operators, devnet });
+        };
+        let expect = |cue, pays| Operation::expect(witness, &population.origin, cue, pays);
+        scenario.list.iter().for_each(|it| drop(expect(Cue::List, list::amounts(it, population))));
+        Self::Other(pays.map(|pays| expect(Cue::Payout, pays)))
+    }
+}
+
+/// Loads the accounts unless they were prepared, and has part 1 deploy what the run needs besides.
+async fn set_up(
+    scenario: &Scenario,
+    setup: Setup<'_>,
+    chain: ChainId,
+) -> anyhow::Result<(Population, Stage)> {
+    let Setup { client, operator, .. } = setup;
+    let saved =
+        scenario.prepared_dir().map(|dir| Loaded::take(dir, scenario, chain)).transpose()?;
+    let origin = saved.as_ref().map_or(Origin::new(scenario, chain), |it| it.origin);
+    if !scenario.part.is_whole() {
+        Cues { client, operator, origin: &origin }.require_unused(scenario.part).await?;
+    }
+    let population = block_in_place(|| Population::new(origin, scenario));
+    let loaded = match saved {
+        Some(loaded) => loaded.seat(&population),
+        None => setup.load(&population).await?,
+    };
+    let stage = match scenario.part.is_first() {
+        true => setup.stage(scenario, &loaded, &Inviter::new(&population)).await?,
+        false => loaded.stage(operator.address()),
+    };
+    Ok((population, stage))
+}
+
 /// Runs `scenario`. It needs a multi-threaded runtime. Broken promises are counted in the report,
 /// and so is a chain that stands still. An error means that the run could not be carried out.
 pub async fn run(
@@ -173,19 +235,13 @@ pub async fn run(
         open(&scenario, target, &*news).await?;
     let [members, readers] = connections;
     let setup = Setup { client, operator: &operator, news: &*news };
-    let saved = scenario.prepared_dir().map(|dir| Loaded::take(dir, &scenario, genesis.chain()));
-    let saved = saved.transpose()?;
-    let origin = saved.as_ref().map_or(Origin::new(&scenario, genesis.chain()), |it| it.origin);
-    let population = block_in_place(|| Population::new(origin));
-    let loaded = match saved {
-        Some(loaded) => loaded.seat(&population),
-        None => setup.load(&population).await?,
-    };
-    let inviter = Inviter::new();
-    let stage = setup.stage(&scenario, &loaded, &inviter).await?;
-    let pays = scenario.payout.is_some().then(|| block_in_place(|| payout::amounts(&population)));
-    let rows = scenario.list.as_ref().map(|it| block_in_place(|| list::Rows::new(it, &population)));
-    let props = Props { pays, rows, operators, devnet: devnet.as_ref() };
+    let (population, stage) = set_up(&scenario, setup, genesis.chain()).await?;
+    let (origin, part) = (population.origin, scenario.part);
+    let witness =
+        block_in_place(|| (!part.is_whole()).then(|| Witness::new(&population, stage.clone())));
+    let role = block_in_place(|| {
+        Role::new((&scenario, &population), witness.as_ref(), operators, devnet.as_ref())
+    });
     if let Some(devnet) = &devnet {
         block_in_place(|| faults::save_disks(devnet, &scenario.faults))?;
     }
@@ -194,9 +250,17 @@ pub async fn run(
     sleep(Duration::from_millis(start_at.ms_since(now()))).await;
     let prepared = client.status().await?.final_height;
     let roster = Roster::call(&clients, prepared, &scenario, &*news).await?;
+    let cues = Cues { client, operator: &operator, origin: &origin };
+    let met = (!part.is_whole()).then(|| cues.meet(part, genesis.params.block_time_ms, &*news));
+    let met = OptionFuture::from(met).await.transpose()?;
+    let prepared = met.map_or(prepared, |(height, _)| height);
     let nodes: Vec<_> = clients.iter().map(|it| it.clone().with_patience(Duration::ZERO)).collect();
     let streams = watch::connect(&nodes, prepared).await;
-    let height = client.status().await?.final_height;
+    let (height, began) = match met {
+        Some(met) => met,
+        None => (client.status().await?.final_height, now()),
+    };
+    sleep(Duration::from_millis(began.ms_since(now()))).await;
     let run = Arc::new(Run {
         record: Record::new(
             &genesis.params,
@@ -204,9 +268,10 @@ pub async fn run(
             clients.len(),
             senders.len(),
             scenario.load.crowded,
+            began,
         )
         .into(),
-        start: Instant::now(),
+        start: Instant::now() - Duration::from_millis(now().ms_since(began)),
         first_height: prepared,
         moments: tokio::sync::watch::Sender::new([Moment::Start].into()),
         announced: tokio::sync::watch::Sender::new((height, 0)),
@@ -224,17 +289,29 @@ pub async fn run(
         nodes,
         roster,
         genesis,
+        inviter: Inviter::new(&population),
         population,
         operator,
-        inviter,
+        witness,
         news,
     });
     let _listeners = watch::start(&run, streams);
-    tokio::select! {
-        report = script::play(&run, client, &stage, props) => report,
-        what = watch::stalled(&run) => Ok(script::cut_short(&run, what)),
-        Ok(()) = tokio::signal::ctrl_c(), if devnet.is_none() => {
-            Ok(script::cut_short(&run, "the run was interrupted".into()))
+    let play = async {
+        match role {
+            Role::First(props) => script::play(&run, client, &stage, props).await,
+            Role::Other(payout) => script::play_along(&run, client, &stage, payout).await,
         }
+    };
+    let report = tokio::select! {
+        report = play => report?,
+        what = watch::stalled(&run) => script::cut_short(&run, what),
+        Ok(()) = tokio::signal::ctrl_c(), if devnet.is_none() => {
+            script::cut_short(&run, "the run was interrupted".into())
+        }
+    };
+    if let Some(dir) = run.scenario.prepared.as_deref().filter(|_| !part.is_whole()) {
+        let file = merge::save(&run, &report, dir)?;
+        run.say(format!("This part's record is {}, for `bench --merge`.", file.display()));
     }
+    Ok(report)
 }

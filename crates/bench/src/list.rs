@@ -10,12 +10,13 @@ use marrowgate_treasury::{
     ListPlan, ListRow, Listed, NOBODY, Order, Reader, Sender, SharedIds, Treasury,
 };
 use marrowgate_types::{Action, Amount, Call};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::book::Pays;
+use super::cue::Cue;
 use super::delivery::Operation;
 use super::population::{self, Population};
 use super::record::Ms;
@@ -26,7 +27,7 @@ use super::{News, payout};
 const RESUME_PAUSE: Duration = Duration::from_secs(5);
 
 /// What the list took, in seconds for each stage.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListFigures {
     /// How many members it paid.
     pub rows: u64,
@@ -44,24 +45,31 @@ pub(super) struct Rows {
     pays: Pays,
 }
 
+/// The number in each row's id, and its amount. They are from the whole range of ids, in the order of
+/// those, as a till's export has them.
+fn lines(plan: &List, members: u32) -> impl Iterator<Item = (u32, u64)> {
+    (0..plan.rows).map(move |line| {
+        let number = u64::from(line) * u64::from(members) / u64::from(plan.rows);
+        (number as u32, 1_000 + number * 7_919 % 9_000_000)
+    })
+}
+
+/// What the list gives each account.
+pub(super) fn amounts(plan: &List, population: &Population) -> Pays {
+    let mut by_number = vec![0; population.len() as usize];
+    lines(plan, population.len()).for_each(|(number, paid)| by_number[number as usize] = paid);
+    Arc::new(population.id_numbers().into_iter().map(|it| by_number[it as usize]).collect())
+}
+
 impl Rows {
-    /// Rows for members from the whole range of ids, in the order of those, as a till's export has them.
     pub(super) fn new(plan: &List, population: &Population) -> Self {
-        let members = population.len();
-        let mut accounts = vec![0; members as usize];
-        for (account, number) in (0..).zip(population.id_numbers()) {
-            accounts[number as usize] = account;
-        }
-        let (mut listed, mut pays) = (Listed::default(), vec![0; members as usize]);
-        for line in 0..plan.rows {
-            let number = (u64::from(line) * u64::from(members) / u64::from(plan.rows)) as u32;
-            let paid = 1_000 + u64::from(number) * 7_919 % 9_000_000;
-            pays[accounts[number as usize]] = paid;
+        let mut listed = Listed::default();
+        for (line, (number, paid)) in (0..).zip(lines(plan, population.len())) {
             let (amount, [withheld, retained]) = (Amount(paid.into()), [Amount::ZERO; 2]);
             let row = ListRow { address: NOBODY, amount, withheld, retained, note: &[] };
             listed.push(line, &population::id(number), row);
         }
-        Self { listed, pays: Arc::new(pays) }
+        Self { listed, pays: amounts(plan, population) }
     }
 }
 
@@ -91,7 +99,7 @@ pub(super) async fn pay(
 
     let (uploaded, call) = (run.now(), treasury.pay(&order, run.population.len().into()));
     let call = Call { tip: payout::winning_tip(run).await, ..reader.bind(call).await? };
-    let mut payment = Operation::paying(run, Action::Call(call), Some(pays));
+    let mut payment = Operation::paying(run, Cue::List, Action::Call(call), pays);
     if run.load_over.run_until_cancelled(payment.end()).await.is_none() {
         payment.cancel(run);
     }

@@ -8,7 +8,8 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use super::record::{Ms, Record};
+use super::record::{Ms, Record, Seen};
+use super::report::percentile;
 use super::run::Run;
 use super::waits::{Histogram, WINDOW_S};
 
@@ -34,6 +35,8 @@ pub struct MachineFigures {
     pub lateness_p99_ms: u32,
     /// The same at most.
     pub lateness_max_ms: u32,
+    /// How long after a block was final it had read it, at p99. A part times its surge by what it has read.
+    pub reading_lag_p99_ms: u32,
     /// The members who found every one of `connections` in use.
     pub waited_for_connection: u64,
     /// Whether it was too late or too busy for the waits to be the nodes' alone.
@@ -78,6 +81,8 @@ impl MachineFigures {
         };
         let busiest_cores = busy.windows(WINDOW_S + 1).map(used).fold(used(busy), f64::max);
         let late = |percent| sending.percentile(percent).max(ticks.percentile(percent));
+        let lag = |block: &Seen| block.fetched.saturating_sub(block.first_announced);
+        let mut lags = Vec::from_iter(record.finals.values().map(lag));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             part,
@@ -86,6 +91,7 @@ impl MachineFigures {
             busiest_cores,
             lateness_p99_ms: late(99),
             lateness_max_ms: late(100),
+            reading_lag_p99_ms: percentile(&mut lags, 99),
             waited_for_connection: record.waited_for_connection,
             was_a_limit: record.waited_for_connection > 0
                 || busiest_cores > BUSY_SHARE * cores as f64
@@ -102,8 +108,9 @@ impl fmt::Display for MachineFigures {
         } = self;
         write!(f, "bench {part:<3}{mean_cores} of {cores} cores, at most {busiest_cores}; ")?;
         write!(f, "late by {lateness_p99_ms} ms at p99, at most {lateness_max_ms}")?;
+        write!(f, "; blocks read {} ms late at p99", self.reading_lag_p99_ms)?;
         if self.waited_for_connection > 0 {
-            write!(f, "; {} members waited for a connection", self.waited_for_connection)?;
+            write!(f, "; {} members found no connection free", self.waited_for_connection)?;
         }
         writeln!(f, "{}", if self.was_a_limit { ": THE BENCH WAS A LIMIT" } else { "" })
     }

@@ -58,10 +58,16 @@ pub(super) async fn pay(
     (senders, from): (usize, Account),
     transaction: &Transaction,
 ) {
-    let (connection, has_waited) = connections.take().await;
-    if has_waited {
-        run.record.lock().waited_for_connection += 1;
-    }
+    let connection = match connections.try_take() {
+        Some(connection) => connection,
+        None => {
+            run.record.lock().waited_for_connection += 1;
+            if !run.scenario.load.retry_when_full {
+                return run.record.lock().give_up(transaction.id());
+            }
+            connections.take().await
+        }
+    };
     let member = Mutex::new(Member {
         run,
         senders,

@@ -9,10 +9,11 @@ use marrowgate_client::api::{CallRequest, Level, Outcome, TxStatus};
 use marrowgate_treasury::{Basis, Change, Treasury, on};
 use marrowgate_types::{Action, Amount, Call, Height, ProducerId, Units};
 use rayon::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::book::Pays;
+use super::cue::Cue;
 use super::delivery::Operation;
 use super::population::{Account, Population};
 use super::run::Run;
@@ -31,7 +32,7 @@ const LANDING: When = When { moment: Moment::Landing, delay: Duration::ZERO };
 const RUSH_LENGTH: Duration = Duration::from_secs(10);
 
 /// What the payout took.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PayoutFigures {
     /// How many were paid.
     pub members: u32,
@@ -110,7 +111,7 @@ pub(super) async fn pay(
     let call = on(call, basis);
     let (sent, max_units) = (run.now(), call.max_units);
     let call = Action::Call(Call { tip, ..call });
-    let mut payout = Operation::paying(run, call, Some(pays.clone()));
+    let mut payout = Operation::paying(run, Cue::Payout, call, pays.clone());
     let (started, _) = payout.until(|progress| progress.first).await?;
     run.say(format!("Block {started}: one transaction begins to pay {members} members."));
     run.reach(Moment::Payout);
@@ -253,9 +254,12 @@ pub(super) async fn folding(run: &Run) -> Option<f64> {
 
 /// Once the payout has landed, members who had no money before spend some of it.
 pub(super) async fn rush(run: &Arc<Run>, plan: &Payout) {
-    if run.wait_until(LANDING).await {
+    if let Some(share) = run.scenario.sending()
+        && run.wait_until(LANDING).await
+    {
         let (first, shop) = (run.scenario.load.senders, run.population.len() - 1);
-        let orders = traffic::spread(run, plan.rush, RUSH_LENGTH).map(|(number, due)| Order {
+        let own = traffic::spread(run, plan.rush, RUSH_LENGTH).filter(|it| share.has(it.0));
+        let orders = own.map(|(number, due)| Order {
             due,
             from: first + number,
             deed: Deed::Transfer { to: shop, amount: Amount(1_000) },

@@ -16,6 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Scenario;
+use super::part::Share;
 
 /// An account's number.
 pub(super) type Account = u32;
@@ -64,6 +65,8 @@ impl Shape {
 pub(super) enum Purpose {
     Own,
     Invitation,
+    /// Signs every invitation.
+    Inviter,
 }
 
 /// What a population is made from.
@@ -81,6 +84,11 @@ impl Origin {
     pub(super) fn new(scenario: &Scenario, chain: ChainId) -> Self {
         let salt = Hash(marrowgate_keyfile::generate().seed());
         Self { chain, shape: Shape::of(scenario), seed: scenario.seed, salt }
+    }
+
+    /// Tells this population from any other, and gives away no key.
+    pub(super) fn id(&self) -> Hash {
+        Hash::of(&self.salt.0)
     }
 
     fn secret(&self, account: Account, purpose: Purpose) -> [u8; 32] {
@@ -106,6 +114,9 @@ pub(super) fn id(number: u32) -> String {
 pub(super) struct Population {
     pub(super) origin: Origin,
     signers: Vec<(SecretKey, AtomicU64)>,
+    /// This part's share of each sender's nonces, and of the voters and claimants.
+    nonces: Share,
+    turns: Option<Share>,
     /// How many votes have been asked for.
     votes: AtomicU64,
     claims: AtomicU64,
@@ -114,12 +125,21 @@ pub(super) struct Population {
 }
 
 impl Population {
-    pub(super) fn new(origin: Origin) -> Self {
+    pub(super) fn new(origin: Origin, scenario: &Scenario) -> Self {
         let signer = |account| {
             (SecretKey::from_seed(origin.secret(account, Purpose::Own)), AtomicU64::new(0))
         };
         let signers = (0..origin.shape.signers).into_par_iter().map(signer).collect();
-        Self { origin, signers, votes: 0.into(), claims: 0.into(), sponsor: OnceLock::new() }
+        let (nonces, turns) = (scenario.part.nonces(), scenario.sending());
+        Self {
+            origin,
+            signers,
+            nonces,
+            turns,
+            votes: 0.into(),
+            claims: 0.into(),
+            sponsor: OnceLock::new(),
+        }
     }
 
     pub(super) fn len(&self) -> Account {
@@ -134,6 +154,13 @@ impl Population {
             }
             None => Address(self.origin.secret(account, Purpose::Own)),
         }
+    }
+
+    /// The member without a key who has this address.
+    pub(super) fn keyless_account(&self, address: Address) -> Option<Account> {
+        let number = u32::from_be_bytes(*address.0.last_chunk()?);
+        let account = self.addressed().checked_add(number.checked_sub(1)?)?;
+        (account < self.len() && self.address(account) == address).then_some(account)
     }
 
     /// Gives the members without keys their addresses.
@@ -162,15 +189,18 @@ impl Population {
 
     /// A sender who has not voted yet, while there is one.
     pub(super) fn next_voter(&self) -> Option<Account> {
-        let (number, senders) =
-            (self.votes.fetch_add(1, Ordering::Relaxed), self.origin.shape.senders);
+        let (number, senders) = (
+            self.turns?.nth(self.votes.fetch_add(1, Ordering::Relaxed)),
+            self.origin.shape.senders,
+        );
         (number < senders.into()).then(|| scattered(number as Account, senders))
     }
 
     /// A member who has not claimed their account yet, while there is one.
     pub(super) fn next_claimant(&self) -> Option<Account> {
         let Shape { accounts, signers, .. } = self.origin.shape;
-        let (number, keyless) = (self.claims.fetch_add(1, Ordering::Relaxed), accounts - signers);
+        let (number, keyless) =
+            (self.turns?.nth(self.claims.fetch_add(1, Ordering::Relaxed)), accounts - signers);
         (number < keyless.into()).then(|| signers + scattered(number as Account, keyless))
     }
 
@@ -195,7 +225,7 @@ impl Population {
     }
 
     /// How many of the members bring an address.
-    fn addressed(&self) -> Account {
+    pub(super) fn addressed(&self) -> Account {
         let Shape { accounts, signers, keyless, .. } = self.origin.shape;
         if keyless { signers } else { accounts }
     }
@@ -212,7 +242,7 @@ impl Population {
     /// Signs `action` with the account's next nonce.
     pub(super) fn sign(&self, account: Account, action: Action) -> Transaction {
         let (key, next_nonce) = &self.signers[account as usize];
-        let nonce = Nonce(next_nonce.fetch_add(1, Ordering::Relaxed));
+        let nonce = Nonce(self.nonces.nth(next_nonce.fetch_add(1, Ordering::Relaxed)));
         let (chain, sender) = (self.origin.chain, self.address(account));
         let body = Body {
             chain,

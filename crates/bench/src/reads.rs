@@ -35,10 +35,13 @@ fn hot(accounts: Account) -> Vec<Account> {
 
 /// Reads at `rate` a second, by turns at confirmed and at final. It runs until it is dropped.
 pub(super) async fn read(run: Arc<Run>, rate: u32) {
+    let share = run.scenario.part.reading(run.scenario.load.reading_parts);
+    let rate = share.map_or(0, |share| share.count(rate));
     let Some(pause) = Duration::from_secs(1).checked_div(rate) else { return };
     let mut ticks = interval(pause);
     let (load, hot) = (&run.scenario.load, hot(run.population.len()));
     let mut random = ChaCha8Rng::seed_from_u64(run.scenario.seed ^ u64::from(run.now()));
+    random.set_stream((run.scenario.part.number - 1).into());
     let followers =
         Vec::from_iter(run.roster.of(Role::Follower).filter(|_| load.read_at_followers));
     let share =
@@ -81,7 +84,7 @@ async fn ask(
     let address = run.population.address(account);
     let read = async {
         match &run.readers {
-            Some(readers) => balance(&run, &mut readers.take().await.0, node, level, address).await,
+            Some(readers) => balance(&run, &mut readers.take().await, node, level, address).await,
             None => Box::pin(run.nodes[node].at(level).account(address)).await,
         }
     };

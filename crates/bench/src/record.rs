@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use super::book::{Book, Pays};
 use super::claims;
 use super::machine::Machine;
+use super::merge::Digest;
 use super::population::Account;
 use super::waits::Histogram;
 use marrowgate_audit::steps::Steps;
@@ -106,6 +107,13 @@ pub(super) struct InFlight {
     told: Told,
 }
 
+impl InFlight {
+    /// Whether this part of the run sent it.
+    pub(super) fn is_own(&self) -> bool {
+        self.told != Told::Elsewhere
+    }
+}
+
 /// How a sender learns that their transaction is final.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Told {
@@ -115,6 +123,8 @@ pub(super) enum Told {
     NotYet,
     /// The same, once it has.
     At(Ms),
+    /// Another part of the run sent it, and times and checks it.
+    Elsewhere,
 }
 
 /// An ordinary transaction that became final.
@@ -169,6 +179,9 @@ pub(super) struct Record {
     pub(super) outcomes_unknown: u64,
     pub(super) waited_for_connection: u64,
     pub(super) machine: Machine,
+    /// The members' transactions that have ended: this part's own, and those of all parts.
+    pub(super) sent: Digest,
+    pub(super) entered: Digest,
     pub(super) finals: BTreeMap<Height, Seen>,
     /// When each height was first announced, as confirmed or final, and by which node.
     pub(super) confirmed: BTreeMap<Height, (Ms, usize)>,
@@ -203,7 +216,7 @@ pub(super) struct Record {
     unit_price: Amount,
     block_time_ms: u64,
     /// The wall clock when the load began.
-    began: Timestamp,
+    pub(super) began: Timestamp,
     /// See `Load::crowded`.
     crowded: bool,
     /// The first eight bytes of each id that was refused for good, since there may be millions.
@@ -217,6 +230,7 @@ impl Record {
         nodes: usize,
         senders: usize,
         crowded: bool,
+        began: Timestamp,
     ) -> Self {
         Self {
             in_flight: HashMap::new(),
@@ -227,6 +241,8 @@ impl Record {
             outcomes_unknown: 0,
             waited_for_connection: 0,
             machine: Machine::default(),
+            sent: Digest::default(),
+            entered: Digest::default(),
             finals: BTreeMap::new(),
             confirmed: BTreeMap::new(),
             heard: vec![BTreeMap::new(); senders],
@@ -248,7 +264,7 @@ impl Record {
             generator_lag: 0,
             unit_price: params.unit_price,
             block_time_ms: params.block_time_ms,
-            began: marrowgate_node::now(),
+            began,
             crowded,
             given_up: HashSet::new(),
         }
@@ -262,7 +278,9 @@ impl Record {
         let waiting = effect.sender().and_then(|(from, _)| self.waiting_calls.get(&from));
         let sender_waits = waiting.is_some_and(|&calls| calls > 0);
         let (node, acknowledged, held, charged) = (0, None, false, Amount::ZERO);
-        self.last_sent[senders] = id;
+        if told != Told::Elsewhere {
+            self.last_sent[senders] = id;
+        }
         let was_refused = false;
         let sent = InFlight {
             due,
@@ -277,6 +295,14 @@ impl Record {
             told,
         };
         self.track(id, sent);
+    }
+
+    /// Notes a transaction of the next block, unless this part sent it.
+    pub(super) fn witness(&mut self, id: TxId, effect: Effect) {
+        let start = BriefOutcomes::start_of(id);
+        if !self.ids.contains_key(&start) && !self.given_up.contains(&start) {
+            self.send(id, 0, 0, effect, Told::Elsewhere);
+        }
     }
 
     /// Notes that `node` says that it has the transaction on disk.
@@ -396,7 +422,9 @@ impl Record {
                 }
                 continue;
             };
-            if let Err(what) = self.apply(height, outcome, &mut sent) {
+            if let Err(what) = self.apply(height, outcome, &mut sent)
+                && sent.is_own()
+            {
                 self.violations.add(format!("{what}: {outcome:?} at height {height}"));
             }
             if outcome.status.has_ended() {
@@ -408,10 +436,18 @@ impl Record {
         }
     }
 
-    /// Notes the wait of a transaction that has ended, if it is an ordinary one.
+    /// Counts a transaction that has ended, and notes its wait if it is an ordinary one of this part.
     fn sample(&mut self, height: Height, outcome: &Outcome, sent: &InFlight) {
         let InFlight { due, senders, sender_waits, was_refused, told, .. } = *sent;
-        let Some((_, false)) = sent.effect.sender() else { return };
+        let Some((_, waits)) = sent.effect.sender() else { return };
+        self.entered.add(outcome.id);
+        if !sent.is_own() {
+            return;
+        }
+        self.sent.add(outcome.id);
+        if waits {
+            return;
+        }
         if told == Told::NotYet {
             self.untold.insert(outcome.id, (self.samples.len(), *outcome));
         }
@@ -457,7 +493,8 @@ impl Record {
                 self.book.sponsored += outcome.fee;
                 match to {
                     _ if !succeeded => {}
-                    None => self.book.claim(from),
+                    None if sent.is_own() => self.book.claim(from),
+                    None => {}
                     Some(to) => {
                         self.book.debit(from, claims::PAYMENT);
                         self.book.credit(to, claims::PAYMENT);
@@ -479,6 +516,9 @@ impl Record {
                     return Ok(());
                 }
                 if outcome.status == TxStatus::Waiting {
+                    if !sent.is_own() {
+                        return Ok(());
+                    }
                     self.parked_calls += u64::from(!sent.held);
                     if !self.crowded && self.parked_calls > 1 {
                         // They come in thousands, and as examples would hide every other violation.
@@ -515,7 +555,7 @@ mod tests {
 
     #[test]
     fn a_block_that_holds_a_refused_transaction_is_a_violation() {
-        let mut record = Record::new(&Params::default(), book(2), 1, 1, false);
+        let mut record = Record::new(&Params::default(), book(2), 1, 1, false, Timestamp(0));
         let [refused, strangers] = [1, 2].map(|byte| TxId([byte; 32]));
         record.give_up(refused);
         let (status, units, fee) = (TxStatus::Succeeded, Units::ZERO, Amount::ZERO);

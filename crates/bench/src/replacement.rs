@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use marrowgate_client::api::ChainInfo;
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, ChainId, Change, ChangeStep, Producer};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,7 +21,7 @@ use marrowgate_devnet::Devnet;
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
 
 /// What the replacement took, in seconds from the newcomer's first answer.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ReplacementFigures {
     /// Until it had caught up.
     pub ready_s: f64,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use marrowgate_types::Amount;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::background::WaitingFigures;
 use super::faults::FaultFigures;
@@ -21,7 +21,7 @@ use super::usage::{self, Usage};
 use super::waits::{Histogram, Times, WINDOW_S, Waits};
 
 /// The result of a run. Waits are from when a transaction was due until its sender saw it final.
-#[derive(Debug, Clone, Default, Serialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Report {
     /// The median wait.
     pub p50_ms: u32,
@@ -109,6 +109,8 @@ pub struct Report {
     pub followers: Option<FollowerFigures>,
     /// What each node cost.
     pub nodes: Vec<Usage>,
+    #[serde(skip)]
+    pub(super) times: Times,
 }
 
 /// The least of `values` that `percent` of them do not exceed.
@@ -125,7 +127,7 @@ impl Report {
         let timelines = Timelines::new(record, end);
         let entrances = Vec::from_iter(run.senders.iter().map(|it| it.nodes[0]));
         let times = Times::new(record, &timelines, &entrances, duration);
-        let timed = Self::default().timed(&times);
+        let timed = Self::default().timed(times);
         let confirmed: Vec<Ms> = record.confirmed.values().map(|&(at, _)| at).collect();
         let mut lags = Vec::new();
         for block in record.finals.values() {
@@ -133,7 +135,7 @@ impl Report {
         }
         Self {
             stages: timelines.figures(timed.p99_ms),
-            machines: vec![MachineFigures::new(record, 1, timed.p99_ms)],
+            machines: vec![MachineFigures::new(record, run.scenario.part.number, timed.p99_ms)],
             violations: record.violations.count,
             violation_examples: record.violations.examples.clone(),
             duration_s: f64::from(duration) / 1_000.0,
@@ -158,8 +160,8 @@ impl Report {
     }
 
     /// The same with the figures that come from `times`.
-    pub(super) fn timed(self, times: &Times) -> Self {
-        let Times { by_second, by_node, finals, reads, .. } = times;
+    pub(super) fn timed(self, times: Times) -> Self {
+        let Times { by_second, by_node, finals, reads, .. } = &times;
         let p99 = |seconds| Histogram::sum(seconds).percentile(99);
         let windows = by_second.windows(WINDOW_S.min(by_second.len()).max(1));
         let (worst_window_p99_ms, worst_window_at_s) =
@@ -181,6 +183,7 @@ impl Report {
             final_per_s: 1_000 * all.count() as u64 / u64::from(times.last_seen.max(1)),
             reads_checked: reads.count() as u64,
             read_p99_ms: reads.percentile(99),
+            times,
             ..self
         }
     }

@@ -19,6 +19,7 @@ use super::record::{Ms, Record};
 use super::roster::Roster;
 use super::scenario::{Moment, When};
 use super::senders::Senders;
+use super::witness::Witness;
 use super::{News, Scenario};
 
 /// How long a reader waits for an answer before it asks another node.
@@ -42,6 +43,8 @@ pub(super) struct Run {
     /// Holds the money, and is the treasury's officer.
     pub(super) operator: Signer,
     pub(super) inviter: Inviter,
+    /// If the run has several parts.
+    pub(super) witness: Option<Witness>,
     pub(super) record: Mutex<Record>,
     pub(super) start: Instant,
     /// The last height before the load.

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use marrowgate_client::api::limits::SUBMIT_TRANSACTIONS;
 use serde::{Deserialize, Serialize};
 
+use super::part::{Part, Share};
 use super::setup::Loaded;
 
 /// One run of the bench.
@@ -29,6 +30,9 @@ pub struct Scenario {
     /// A folder in which [`prepare`](super::prepare) may have left accounts for this run.
     #[serde(skip)]
     pub prepared: Option<PathBuf>,
+    /// The share of the run that this machine does.
+    #[serde(skip)]
+    pub part: Part,
     /// The devnet to start, unless the run is given nodes.
     pub network: Network,
     /// The ordinary traffic.
@@ -112,6 +116,8 @@ pub struct Load {
     pub reads: u32,
     /// Whether only the followers are asked for them.
     pub read_at_followers: bool,
+    /// In a run of several parts, how many of the last make the reads and send nothing. With 0, all that send also read.
+    pub reading_parts: u32,
     /// How many transactions share an HTTP request, which is sent when the last is due.
     pub request_size: usize,
     /// If not 0, each member has a connection to themselves and makes all the requests of a real client.
@@ -119,13 +125,14 @@ pub struct Load {
     pub connections: usize,
     /// The nodes through which it enters, counting from 0. By default, all.
     pub through: Vec<usize>,
-    /// The node from which the bench reads each block's outcomes, if not the first to have it.
+    /// The node from which the bench reads each block's outcomes. By default that is the first to have it,
+    /// and in a run of several parts a follower.
     pub observer: Option<usize>,
     /// How many other nodes each sender knows.
     pub fallbacks: usize,
     /// Whether a sender who leaves a node sends what that had acknowledged to the next.
     pub resend: bool,
-    /// Whether a sender that is told "full" tries again, or gives up.
+    /// Whether a sender that is told "full", or finds all `connections` in use, tries again or gives up.
     pub retry_when_full: bool,
     /// Whether the blocks may be full of calls, so that ordinary ones may be parked.
     pub crowded: bool,
@@ -160,6 +167,7 @@ impl Default for Load {
             burst: 1.0,
             reads: 20,
             read_at_followers: false,
+            reading_parts: 0,
             request_size: 1,
             connections: 0,
             through: Vec::new(),
@@ -363,29 +371,38 @@ impl Scenario {
         Duration::from_secs(300)
     }
 
-    /// The share of load machine `part` of `parts`, counting from 1. Each has accounts of its own,
-    /// and the first also does everything but the ordinary load.
-    #[must_use]
-    pub fn part(mut self, part: u32, parts: u32) -> Self {
-        self.seed = self.seed.wrapping_add((part - 1).into());
-        self.load.rate = self.load.rate.div_ceil(parts);
-        self.load.reads = self.load.reads.div_ceil(parts);
-        for surge in &mut self.surges {
-            (surge.rate, surge.reads) = (surge.rate.div_ceil(parts), surge.reads.div_ceil(parts));
-        }
-        if part > 1 {
-            (self.payout, self.computations, self.waiting) = (None, None, None);
-            (self.list, self.replacement) = (None, None);
-            self.faults.iter_mut().for_each(|fault| fault.at.moment = Moment::Start);
-            self.surges.iter_mut().for_each(|surge| surge.at.moment = Moment::Start);
-            self.loss.iter_mut().for_each(|loss| loss.at.moment = Moment::Start);
-        }
-        self
+    /// This part's share of the ordinary traffic.
+    pub(super) fn sending(&self) -> Option<Share> {
+        self.part.sending(self.load.reading_parts)
+    }
+
+    /// Refuses a run of several parts that they could not share.
+    fn check_part(&self) -> anyhow::Result<()> {
+        let Self { part, load, .. } = self;
+        ensure!(
+            load.reading_parts.saturating_add(2) <= part.of,
+            "part 1 does the long work and {} only read, which leaves none of {} parts to send",
+            load.reading_parts,
+            part.of
+        );
+        ensure!(
+            self.surges.iter().all(|surge| surge.at.moment != Moment::Midway),
+            "in a run of several parts, time a surge from the payout or its landing, not from midway"
+        );
+        ensure!(
+            self.prepared_dir().is_some(),
+            "the parts share one population: make it with --prepare, and give each part a copy of \
+             that folder as its --dir"
+        );
+        Ok(())
     }
 
     /// Refuses a scenario that could not run to its end.
     pub(super) fn check(&self) -> anyhow::Result<()> {
         let load = &self.load;
+        if !self.part.is_whole() {
+            self.check_part()?;
+        }
         let rush = self.payout.as_ref().map_or(0, |payout| payout.rush);
         for rate in self.surges.iter().map(|surge| surge.rate).chain([load.rate]) {
             ensure!((1..=1_000_000).contains(&rate), "`rate` must be from 1 to 1,000,000");

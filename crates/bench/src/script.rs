@@ -1,5 +1,6 @@
 //! The order of a run: the load with the scenario's events beside it, and then the checks.
 
+use std::future::pending;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
@@ -9,14 +10,15 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::book::Pays;
 use super::claims::SPONSOR_FUNDS;
+use super::cue::{Cue, Cues};
 use super::delivery::Operation;
 use super::replacement::{self, Operators};
 use super::run::Run;
 use super::setup::{Setup, Stage};
 use super::traffic::Stream;
 use super::{
-    FaultFigures, FollowerFigures, ListFigures, PayoutFigures, ReplacementFigures, Report, Surge,
-    TallyFigures, WaitingFigures,
+    FaultFigures, FollowerFigures, ListFigures, Moment, PayoutFigures, ReplacementFigures, Report,
+    Surge, TallyFigures, WaitingFigures,
 };
 use super::{background, closing, faults, list, payout, reads, tally, traffic, usage};
 use marrowgate_devnet::Devnet;
@@ -67,6 +69,9 @@ pub(super) async fn play(
 
     run.say("The load is over. Checking every balance and every node's root.".into());
     background::stop(run, &computations);
+    if !scenario.part.is_whole() {
+        end_the_others(run, client).await?;
+    }
     let lost_with_disk = closing::drain(run).await;
     let [counted, released] = run.record.lock().calls_run;
     let height = *run.entered.borrow();
@@ -102,6 +107,58 @@ pub(super) async fn play(
     })
 }
 
+fn cues<'a>(run: &'a Run, client: &'a Client) -> Cues<'a> {
+    Cues { client, operator: &run.operator, origin: &run.population.origin }
+}
+
+/// Ends the other parts' load, and waits until the book has all that they sent.
+async fn end_the_others(run: &Run, client: &Client) -> anyhow::Result<()> {
+    let (cues, patience) = (cues(run, client), run.scenario.patience);
+    cues.give(Cue::End).await?;
+    let ends = async |part| match timeout(patience, cues.hear(Cue::Done(part))).await {
+        Ok(height) => run.until_entered(height).await,
+        Err(_) => run.violation(format!("part {part} has not ended within {patience:?}")),
+    };
+    join_all(run.scenario.part.others().map(ends)).await;
+    Ok(())
+}
+
+/// What a part other than the first does: its share of the load, timed by the first's `payout`.
+pub(super) async fn play_along(
+    run: &Arc<Run>,
+    client: &Client,
+    stage: &Stage,
+    payout: Option<Operation>,
+) -> anyhow::Result<Report> {
+    let (scenario, cues) = (&run.scenario, cues(run, client));
+    run.say("The load begins.".into());
+    let follow_payout = async {
+        let (plan, mut payout) = scenario.payout.as_ref().zip(payout)?;
+        let moments = async {
+            payout.until(|progress| progress.first).await.ok()?;
+            run.reach(Moment::Payout);
+            payout.end().await.ok().map(|_| run.reach(Moment::Landing))
+        };
+        tokio::join!(run.load_over.run_until_cancelled(moments), payout::rush(run, plan)).0?
+    };
+    let end = cues.hear(Cue::End).map(|_| run.end_load());
+    tokio::join!(
+        load(run, stage),
+        surges(run, stage),
+        follow_payout,
+        run.load_over.run_until_cancelled(reads::read(run.clone(), scenario.load.reads)),
+        run.load_over.run_until_cancelled(end),
+    );
+    run.say("The load is over. Part 1 checks every balance.".into());
+    let lost_with_disk = closing::drain(run).await;
+    let height = *run.entered.borrow();
+    cues.give(Cue::Done(scenario.part.number)).await?;
+    closing::check_nodes(run, height).await;
+    let record = run.record.lock();
+    let followers = FollowerFigures::new(&record, &run.roster, height);
+    Ok(Report { followers, lost_with_disk, ..Report::new(run, &record) })
+}
+
 /// The report of a run that was interrupted, or whose chain has stood still for too long. No balance has been checked.
 pub(super) fn cut_short(run: &Run, what: String) -> Report {
     let mut record = run.record.lock();
@@ -125,13 +182,20 @@ async fn load(run: &Arc<Run>, stage: &Stage) {
     tokio::join!(traffic::offer(run, orders, load.request_size), end);
 }
 
+async fn surges(run: &Arc<Run>, stage: &Stage) {
+    let numbered = run.scenario.surges.iter().zip(1..);
+    join_all(numbered.map(|(plan, number)| surge(run, stage, plan, number))).await;
+}
+
 async fn surge(run: &Arc<Run>, stage: &Stage, plan: &Surge, number: u64) {
     if run.wait_until(plan.at).await {
         run.say(format!("A surge begins: {} more transactions a second.", plan.rate));
         let stream = Stream { number, begins: run.now(), rate: plan.rate };
         let orders = traffic::ordinary(run, stage, stream)
             .take_while(|order| u128::from(order.due - stream.begins) < plan.length.as_millis());
-        let reads = timeout(plan.length, reads::read(run.clone(), plan.reads));
+        // A part that neither sends nor reads must still last as long.
+        let reads = reads::read(run.clone(), plan.reads).then(|()| pending::<()>());
+        let reads = timeout(plan.length, reads);
         tokio::join!(
             traffic::offer(run, orders, run.scenario.load.request_size),
             run.load_over.run_until_cancelled(reads)
@@ -170,15 +234,13 @@ async fn events(
         or_violation(run, "the replacement", replacement::replace(run, client, devnet, plan).await)
     };
     let inflict = scenario.faults.iter().map(|fault| faults::inflict(run, devnet, fault));
-    let surges =
-        scenario.surges.iter().zip(1..).map(|(plan, number)| surge(run, stage, plan, number));
-    let ((payout, list), replacement, waiting, faults, (), _) = tokio::try_join!(
+    let ((payout, list), replacement, waiting, faults, (), ()) = tokio::try_join!(
         pay,
         replace.map(Ok),
         wait,
         try_join_all(inflict),
         faults::lose_followers(run, devnet),
-        join_all(surges).map(Ok)
+        surges(run, stage).map(Ok)
     )?;
     if scenario.duration.is_none() {
         sleep(TAIL_BLOCKS * run.block_time()).await;

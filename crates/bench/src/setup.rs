@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::book::{self, EARLIER_GRANT};
 use super::claims::{Inviter, SPONSOR_FUNDS};
+use super::cue::Cue;
 use super::population::{Origin, Population, Shape};
 use super::{News, Scenario, payout, tally, token, usage};
 
@@ -61,7 +62,8 @@ impl Loaded {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Reads what [`Self::save`] wrote, and deletes it: after a run the accounts are no longer as loaded.
+    /// Reads what [`Self::save`] wrote. After a run the accounts are no longer as loaded, so a run that is
+    /// whole deletes it. Parts ask the chain instead, so that theirs serves again with a copy of the homes.
     pub(super) fn take(dir: &Path, scenario: &Scenario, chain: ChainId) -> anyhow::Result<Self> {
         let (path, wanted) = (dir.join(LOADED_FILE), Shape::of(scenario));
         let read = || anyhow::Ok(serde_json::from_slice::<Self>(&std::fs::read(&path)?)?);
@@ -72,8 +74,22 @@ impl Loaded {
             shape == wanted,
             "{dir} was prepared for {shape:?}, and this scenario needs {wanted:?}"
         );
-        std::fs::remove_file(&path)?;
+        if scenario.part.is_whole() {
+            std::fs::remove_file(&path)?;
+        }
         Ok(loaded)
+    }
+
+    /// The contracts that every part knows of, which are all but the heaps.
+    pub(super) fn stage(&self, operator: Address) -> Stage {
+        let treasury = |[fund, register, ballots]: [_; 3]| Treasury { fund, register, ballots };
+        Stage {
+            counter: Address::of_contract(operator, Cue::Counter.nonce(&self.origin)),
+            heaps: Vec::new(),
+            token: self.token,
+            treasury: self.treasury.map(treasury),
+            last_id: self.last_id.clone(),
+        }
     }
 }
 
@@ -127,9 +143,14 @@ impl Setup<'_> {
         inviter: &Inviter,
     ) -> anyhow::Result<Stage> {
         let heaps = scenario.computations.as_ref().map_or(0, |computations| computations.count);
-        let mut heaps = self.deploy(&load::deploy(), heaps + 1).await?;
-        let treasury =
-            loaded.treasury.map(|[fund, register, ballots]| Treasury { fund, register, ballots });
+        let counter =
+            self.operator.sign_with(Cue::Counter.nonce(&loaded.origin), load::deploy())?;
+        let (_, heaps) = tokio::try_join!(
+            self.send("deploying the counter", 1, |_| Ok(counter.clone())),
+            self.deploy(load::deploy(), heaps)
+        )?;
+        let stage = Stage { heaps, ..loaded.stage(self.operator.address()) };
+        let treasury = stage.treasury;
         if let Some(Treasury { fund, .. }) = treasury.filter(|_| scenario.payout.is_some()) {
             let deposit =
                 Action::Transfer { to: fund, amount: payout::funds(scenario.load.accounts) };
@@ -143,11 +164,10 @@ impl Setup<'_> {
             self.send_one("funding the sponsor", Action::Transfer { to, amount }).await?;
             self.send_one("inviting the members", inviter.approval(register)).await?;
         }
-        let (token, last_id) = (loaded.token, loaded.last_id.clone());
-        Ok(Stage { counter: heaps.remove(0), heaps, token, treasury, last_id })
+        Ok(stage)
     }
 
-    async fn deploy(&self, action: &Action, count: u32) -> anyhow::Result<Vec<Address>> {
+    async fn deploy(&self, action: Action, count: u32) -> anyhow::Result<Vec<Address>> {
         let signed: Vec<_> =
             (0..count).map(|_| self.operator.sign(action.clone())).collect::<Result<_, _>>()?;
         self.send("deploying contracts", count, |at| Ok(signed[at as usize].clone())).await?;
@@ -157,7 +177,7 @@ impl Setup<'_> {
     }
 
     async fn create_token(&self, population: &Population) -> anyhow::Result<Address> {
-        let token = self.deploy(&token::deploy(), 1).await?[0];
+        let token = self.deploy(token::deploy(), 1).await?[0];
         let holders = block_in_place(|| population.by_address(population.origin.shape.holders));
         let mints: Vec<_> = holders.chunks(token::HOLDERS_PER_MINT as usize).collect();
         for group in mints.chunks(MINTS_PER_GROUP as usize) {

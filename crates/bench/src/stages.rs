@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use marrowgate_types::Height;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::record::{Ms, Record, Sample, Told};
 use super::report::percentile;
@@ -17,7 +17,7 @@ const NAMES: [&str; 7] =
     ["admission", "slot", "spreading", "consensus", "announcement", "status", "outcomes"];
 
 /// One stage of the ordinary transactions' waits.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct StageFigures {
     /// Which it is.
     pub stage: String,
@@ -63,7 +63,7 @@ impl<'a> Timelines<'a> {
         let (heard, told) = (first(&record.heard[senders]), first(&record.told[senders]));
         let (told, fetched) = match sample.told {
             Told::WithOthers => (told.max(heard), block.fetched),
-            Told::NotYet => (*end, 0),
+            Told::NotYet | Told::Elsewhere => (*end, 0),
             Told::At(answered) => (answered, 0),
         };
         let mut ends = [

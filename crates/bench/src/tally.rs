@@ -4,7 +4,7 @@ use anyhow::Context;
 use marrowgate_client::Wait;
 use marrowgate_treasury::{Question, Tally, Treasury};
 use marrowgate_types::{Action, Call, Units};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::News;
 use super::payout::LEAST_TIP;
@@ -18,7 +18,7 @@ const AFTER_THE_LOAD: &str = "bench";
 const CHOICES: [&str; 3] = ["yes", "no", "abstain"];
 
 /// What the tally took.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct TallyFigures {
     /// How many members voted.
     pub votes: u32,

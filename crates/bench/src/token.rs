@@ -32,6 +32,12 @@ pub(super) fn send(token: Address, to: Address, amount: u32) -> Call {
     call(token, "send", &(to, u128::from(amount)), UNITS_TO_SEND)
 }
 
+/// The recipient and the amount of a call that [`send`] made.
+pub(super) fn sent_by(call: &Call) -> Option<(Address, u32)> {
+    let (to, amount): (Address, u128) = borsh::from_slice(&call.input).ok()?;
+    Some((to, amount.try_into().ok()?))
+}
+
 /// A view whose output is a `Vec<u128>`.
 pub(super) fn balances(holders: &[Address]) -> CallRequest {
     CallRequest::new("balances", encode(&holders))

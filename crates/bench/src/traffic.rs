@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_treasury::load;
-use marrowgate_types::{Action, Amount, Call};
+use marrowgate_types::{Action, Amount, Call, Transaction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::spawn_blocking;
@@ -51,7 +51,7 @@ pub(super) struct Stream {
     pub(super) rate: u32,
 }
 
-/// Ordinary traffic without end: Poisson arrivals, of the kinds and among the keys of the scenario.
+/// This part's ordinary traffic, without end: Poisson arrivals, of the kinds and among the keys of the scenario.
 pub(super) fn ordinary<'a>(
     run: &'a Run,
     stage: &Stage,
@@ -60,12 +60,13 @@ pub(super) fn ordinary<'a>(
     let (load, holders) = (&run.scenario.load, run.population.origin.shape.holders);
     let Stage { counter, token, treasury, .. } = *stage;
     let mut random = ChaCha8Rng::seed_from_u64(run.scenario.seed);
-    random.set_stream(stream.number);
+    random.set_stream(stream.number | u64::from(run.scenario.part.number - 1) << 32);
+    let own_rate = run.scenario.sending().map_or(0, |share| share.count(stream.rate));
     let calm = (1.0 - load.burst * BURST_FRACTION) / (1.0 - BURST_FRACTION);
     let mut seconds = f64::from(stream.begins) / 1_000.0;
     std::iter::repeat_with(move || {
         let bursting = seconds % BURST_PERIOD_S < BURST_PERIOD_S * BURST_FRACTION;
-        let rate = f64::from(stream.rate) * if bursting { load.burst } else { calm };
+        let rate = f64::from(own_rate) * if bursting { load.burst } else { calm };
         seconds -= (1.0 - random.random::<f64>()).ln() / rate;
         let is_busy = random.random_bool(0.1) && load.keys == Keys::Skewed;
         let senders = if is_busy { BUSY_SENDERS } else { load.senders };
@@ -109,6 +110,7 @@ pub(super) fn ordinary<'a>(
         };
         Order { due: stream.begins.max((seconds * 1_000.0) as Ms), from, deed }
     })
+    .take(if own_rate == 0 { 0 } else { usize::MAX })
 }
 
 /// One of the first `count` accounts. The busiest are the last, so they are not the busy senders.
@@ -170,28 +172,32 @@ pub(super) async fn offer(
 }
 
 fn sign(run: &Run, Order { due, from, deed }: Order) -> Outgoing {
-    let (transaction, effect) = match deed {
+    let population = &run.population;
+    let transaction = match deed {
         Deed::Transfer { to, amount } => {
-            let action = Action::Transfer { to: run.population.address(to), amount };
-            let transaction = run.population.sign(from, action);
-            let size = transaction.size_units();
-            (transaction, Effect::Transfer { from, to, amount, size })
+            population.sign(from, Action::Transfer { to: population.address(to), amount })
         }
-        Deed::Claim => {
-            let transaction = run.inviter.claim(&run.population, from);
-            let units = transaction.size_units() + NONCE_WORD_UNITS;
-            (transaction, Effect::Sponsored { from, to: None, units })
-        }
-        Deed::SponsoredPayment { to } => {
-            let transaction = claims::payment(&run.population, from, to);
-            let units = transaction.size_units();
-            (transaction, Effect::Sponsored { from, to: Some(to), units })
-        }
-        Deed::Call { call, work } => {
-            let prepaid = run.genesis.params.unit_price.checked_times(call.max_units);
-            let prepaid = prepaid.expect("the genesis bounds the unit price");
-            (run.population.sign(from, Action::Call(call)), Effect::Call { from, prepaid, work })
-        }
+        Deed::Claim => run.inviter.claim(population, from),
+        Deed::SponsoredPayment { to } => claims::payment(population, from, to),
+        Deed::Call { ref call, .. } => population.sign(from, Action::Call(call.clone())),
     };
-    Outgoing { due, transaction, effect }
+    Outgoing { due, effect: effect(run, from, &deed, &transaction), transaction }
+}
+
+/// What the `transaction` that does `deed` should do to the book.
+pub(super) fn effect(run: &Run, from: Account, deed: &Deed, transaction: &Transaction) -> Effect {
+    let size = transaction.size_units();
+    match *deed {
+        Deed::Transfer { to, amount } => Effect::Transfer { from, to, amount, size },
+        Deed::Claim => Effect::Sponsored { from, to: None, units: size + NONCE_WORD_UNITS },
+        Deed::SponsoredPayment { to } => Effect::Sponsored { from, to: Some(to), units: size },
+        Deed::Call { ref call, work } => {
+            let prepaid = run.genesis.params.unit_price.checked_times(call.max_units);
+            Effect::Call {
+                from,
+                prepaid: prepaid.expect("the genesis bounds the unit price"),
+                work,
+            }
+        }
+    }
 }

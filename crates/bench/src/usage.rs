@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::run::{REQUEST_TIMEOUT, Run};
@@ -18,7 +18,7 @@ const MAX_LISTED: usize = 8;
 const STAGE: &str = "marrowgate_wait_stage_seconds";
 
 /// What one node cost while the load ran.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Usage {
     /// What the node does.
     pub role: Role,

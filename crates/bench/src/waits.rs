@@ -29,10 +29,24 @@ impl Histogram {
         *self.0.entry(time).or_default() += count;
     }
 
+    fn include(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&time, &count)| self.add(time, count));
+    }
+
     pub(super) fn sum<'a>(all: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut sum = Self::default();
-        all.into_iter().flat_map(|it| &it.0).for_each(|(&time, &count)| sum.add(time, count));
+        all.into_iter().for_each(|it| sum.include(it));
         sum
+    }
+
+    /// The same with fewer lengths: each is raised by less than 10 ms, or by at most 1%.
+    fn rounded_up(&self) -> Self {
+        let mut rounded = Self::default();
+        for (&time, &count) in &self.0 {
+            let step = 10_u32.pow(time.max(1).ilog10().saturating_sub(2).max(1));
+            rounded.add(time.next_multiple_of(step), count);
+        }
+        rounded
     }
 
     pub(super) fn count(&self) -> usize {
@@ -104,5 +118,34 @@ impl Times {
             }
         }
         times
+    }
+
+    /// The same in a few MB, however long the run.
+    pub(super) fn rounded_up(&self) -> Self {
+        Self {
+            by_second: self.by_second.iter().map(Histogram::rounded_up).collect(),
+            ..self.clone()
+        }
+    }
+
+    /// Adds those of another part, which began at the same time.
+    pub(super) fn add(&mut self, other: &Self) {
+        self.by_second
+            .resize(self.by_second.len().max(other.by_second.len()), Histogram::default());
+        let of_kinds = [
+            (&mut self.refused, &other.refused),
+            (&mut self.admitted, &other.admitted),
+            (&mut self.of_waiting_senders, &other.of_waiting_senders),
+            (&mut self.reads, &other.reads),
+        ];
+        for (all, one) in self.by_second.iter_mut().zip(&other.by_second).chain(of_kinds) {
+            all.include(one);
+        }
+        for (&node, one) in &other.by_node {
+            self.by_node.entry(node).or_default().include(one);
+        }
+        self.finals.resize(self.finals.len().max(other.finals.len()), 0);
+        self.finals.iter_mut().zip(&other.finals).for_each(|(all, one)| *all += one);
+        self.last_seen = self.last_seen.max(other.last_seen);
     }
 }

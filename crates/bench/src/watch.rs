@@ -9,9 +9,10 @@ use std::time::Duration;
 use futures_util::{FutureExt, StreamExt, stream};
 use marrowgate_client::api::{BlockOutcomes, Event, Level};
 use marrowgate_client::{Client, Error, Events};
+use marrowgate_devnet::Role;
 use marrowgate_types::Height;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -164,7 +165,9 @@ async fn fetch_early(run: &Run, node: usize, height: Height) -> Option<(usize, B
 
 /// Enters the final blocks in order. It never returns.
 async fn follow(run: Arc<Run>, confirmed: watch::Receiver<Highest>) {
-    let observer = run.scenario.load.observer;
+    let (part, followers) = (run.scenario.part, Vec::from_iter(run.roster.of(Role::Follower)));
+    let follower = followers.iter().cycle().nth(part.number as usize).filter(|_| !part.is_whole());
+    let observer = run.scenario.load.observer.or(follower.copied());
     loop {
         let height = run.entered.borrow().next();
         let confirmer = first_at(confirmed.clone(), height).await;
@@ -191,8 +194,14 @@ async fn follow(run: Arc<Run>, confirmed: watch::Receiver<Highest>) {
             Some(early) = early => early,
             late = late => late,
         };
+        let (fetched, mut witnessed) = (run.now(), Vec::new());
+        if let Some(witness) = &run.witness {
+            let (_, raw) = run.ask(node, async |client| client.raw_block(height).await).await;
+            witnessed = block_in_place(|| witness.read(&run, &raw, &block));
+        }
         let mut record = run.record.lock();
-        record.enter(node, &block, run.now());
+        witnessed.into_iter().for_each(|(id, effect)| record.witness(id, effect));
+        record.enter(node, &block, fetched);
         // Under the lock, so that whoever has seen the block in the record sees its height too.
         run.entered.send_replace(height);
     }

@@ -256,3 +256,52 @@ fn a_report_tells_the_admitted_from_the_refused_and_says_when_connections_ran_ou
     assert!(ran.succeeded, "{}{}", ran.err, ran.out);
     assert_eq!(ran.json()["machines"][0]["was_a_limit"], true);
 }
+
+#[test]
+fn three_parts_share_one_population_on_copied_homes_and_their_records_make_one_report() {
+    let (dir, scenario) = (tempfile::tempdir().unwrap(), include_str!("parts.toml"));
+    let dir = dir.path();
+    std::fs::write(dir.join("day.toml"), scenario).unwrap();
+    Ran::success(&mut command(dir, "bench day.toml --prepare --dir loaded"));
+    let copy =
+        std::process::Command::new("cp").args(["-R", "loaded", "net"]).current_dir(dir).status();
+    assert!(copy.unwrap().success());
+    let devnet = Devnet::open(PROGRAM.as_ref(), &dir.join("net"), None).unwrap();
+    devnet.nodes().iter().for_each(|node| node.start_as_original().unwrap());
+    let api = format!("--key net/key.json --api {},{}", devnet.node(0).api(), devnet.node(1).api());
+    let part =
+        |number| command(dir, &format!("bench day.toml --dir loaded --part {number}/3 {api}"));
+    std::thread::scope(|scope| {
+        for number in [3, 2, 1] {
+            scope.spawn(move || Ran::success(&mut part(number)));
+        }
+    });
+    let again = Ran::of(&mut part(2));
+    assert!(
+        !again.succeeded && again.err.contains("has run on this chain already"),
+        "{}",
+        again.err
+    );
+
+    let merge = |parts: &[u32]| {
+        let records = String::from_iter(parts.iter().map(|it| format!(" loaded/part-{it}.json")));
+        Ran::of(&mut command(dir, &format!("bench --json --merge{records}")))
+    };
+    let report = merge(&[2, 1, 3]).json();
+    assert_eq!((&report["violations"], &report["balances_checked"]), (&0.into(), &2_000.into()));
+    assert_eq!((&report["list"]["rows"], &report["reads_unchecked"]), (&1_200.into(), &0.into()));
+    assert_eq!(report["machines"].as_array().unwrap().len(), 3);
+    // One part alone has half of the surge's 900 transactions and 900 reads, and of the load's.
+    let of_load = 100.0 * report["duration_s"].as_f64().unwrap();
+    assert!(report["transactions"].as_f64().unwrap() > 0.8 * (900.0 + of_load), "{report}");
+    assert!(report["reads_checked"].as_u64().unwrap() > 800, "{report}");
+    assert!(merge(&[1, 3]).err.contains("name each once"));
+
+    // A block that held a transaction which no part sent would show like this.
+    let file = dir.join("loaded/part-3.json");
+    let mut record: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+    record["sent"]["sum"] = 1.into();
+    std::fs::write(file, record.to_string()).unwrap();
+    let forged = merge(&[1, 2, 3]);
+    assert!(!forged.succeeded && forged.out.contains("that the parts sent"), "{}", forged.out);
+}

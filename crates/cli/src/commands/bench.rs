@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use marrowgate_bench::{self as bench, News, Report, Scenario, Target};
+use marrowgate_bench::{self as bench, News, Part, Report, Scenario, Target};
 
 use crate::Global;
 use crate::progress::Progress;
@@ -16,7 +16,8 @@ use crate::progress::Progress;
 )]
 pub(crate) struct Args {
     /// The scenario file
-    scenario: PathBuf,
+    #[arg(required_unless_present = "merge")]
+    scenario: Option<PathBuf>,
     /// Use this seed instead of the scenario's
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -26,6 +27,9 @@ pub(crate) struct Args {
     /// Send all the load through these nodes, counting from 0. The others are fallbacks
     #[arg(long, value_name = "N,N", value_delimiter = ',')]
     through: Option<Vec<usize>>,
+    /// Read the blocks from this node, which should be near
+    #[arg(long, value_name = "N")]
+    observer: Option<usize>,
     /// End the load after this long, such as 90s, cancelling a payout that has not landed
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
@@ -35,10 +39,13 @@ pub(crate) struct Args {
     /// Set a genesis parameter of the devnet, such as block_units=20000. May be repeated
     #[arg(long, value_name = "PARAM=VALUE")]
     set: Vec<String>,
-    /// Send one share of the load, from one of several machines. Part 1 also does the long work
-    #[arg(long, value_name = "I/N", value_parser = parse_part)]
-    part: Option<(u32, u32)>,
-    /// Prepare, and then wait until this many seconds since 1970, so that all parts begin together
+    /// Do one share of a prepared run, on one of several machines. Part 1 does the long work, and the others the load
+    #[arg(long, value_name = "I/N", conflicts_with = "prepare")]
+    part: Option<Part>,
+    /// Print the report of a whole run, from the record that each part left in its --dir
+    #[arg(long, value_name = "RECORD", num_args = 1.., conflicts_with = "scenario")]
+    merge: Vec<PathBuf>,
+    /// Prepare, and then wait until this many seconds since 1970, so that separate runs begin together
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
     /// Keep the devnet in this folder, instead of deleting it afterwards. It is new, or was prepared
@@ -52,33 +59,25 @@ pub(crate) struct Args {
     homes: Option<PathBuf>,
 }
 
-fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {
-    let numbers = text.split_once('/').and_then(|(i, n)| i.parse().ok().zip(n.parse().ok()));
-    numbers
-        .filter(|(part, parts)| (1..=*parts).contains(part))
-        .ok_or("write 2/4 for the second of four")
-}
-
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let Some(file) = &args.scenario else { return conclude(&bench::merge(&args.merge)?, global) };
     // The bench gives the key's money to accounts whose keys it forgets. So it never picks up the
     // node that a shell names for everyday commands.
     let given_nodes = global.api.as_ref().filter(|_| global.api_is_typed);
     ensure!(given_nodes.is_some() || args.part.is_none(), "--part needs --api: name the nodes");
     ensure!(given_nodes.is_none() || args.set.is_empty(), "--set needs a new devnet: omit --api");
-    let path = args.scenario.display();
-    let text =
-        std::fs::read_to_string(&args.scenario).with_context(|| format!("cannot read {path}"))?;
+    let path = file.display();
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {path}"))?;
     let mut scenario: Scenario = text.parse().with_context(|| path.to_string())?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.load.rate = args.rate.unwrap_or(scenario.load.rate);
     scenario.load.through = args.through.unwrap_or(scenario.load.through);
+    scenario.load.observer = args.observer.or(scenario.load.observer);
     scenario.start_at_s = args.start_at;
     scenario.duration = args.duration.or(scenario.duration);
     scenario.network.producers = args.producers.unwrap_or(scenario.network.producers);
     scenario.network.set.extend(args.set);
-    if let Some((part, parts)) = args.part {
-        scenario = scenario.part(part, parts);
-    }
+    scenario.part = args.part.unwrap_or_default();
     let nodes = |urls: &String| {
         let urls = urls.split(',').map(str::to_owned).collect();
         anyhow::Ok(Target::Nodes {

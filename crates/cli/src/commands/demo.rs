@@ -53,6 +53,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         patience: Scenario::usual_patience(),
         start_at_s: None,
         prepared: None,
+        part: Default::default(),
         network,
         load,
         surges: Vec::new(),
