@@ -12,7 +12,7 @@ use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
 use crate::world::World;
 use crate::world::boards::signed_at;
-use crate::world::guardians::counters::{Counter, OrderSubject, Part};
+use crate::world::guardians::counters::{Counter, OrderSubject, Part, Scope};
 use crate::world::guardians::invited::{Invited, Proposed};
 use crate::world::guardians::motions::{Mark, OrderId, Pending};
 use crate::world::guardians::{Batch, Decision, FeeAllowance};
@@ -110,7 +110,7 @@ impl Block {
             (OrderSubject::of_motion(motion), Address::of_member(motion.guardian, 0));
         let version = self.world.guardians.counter(Counter::Version(subject))?;
         let date = Proposed::ranked(self.world.height, version);
-        let is_first = pending.approvals.is_empty();
+        let (scope, is_first) = (Scope::of_motion(motion), pending.approvals.is_empty());
         if is_first {
             pending.version = Tail(Some(version));
         }
@@ -120,7 +120,8 @@ impl Block {
             }
             // Batches stand side by side, and the first approval of each gives it its rank.
             let is_invitation = subject.part == Part::Invitations;
-            let is_late = body.conditions.basis.is_none_or(|it| it.version != version);
+            let present = self.world.guardians.read_all(&scope, Counter::Version)?;
+            let is_late = body.conditions.basis.is_none_or(|it| it.version != present);
             if is_late && (is_first || !is_invitation) || self.world.is_superseded(&pending)? {
                 return Ok(Err(Cause::Overtaken));
             }
@@ -135,12 +136,12 @@ impl Block {
             // Its links exist from now on, so they can go astray and be voided.
             if let (Order::Invite { inviter, .. }, true) = (&motion.order, is_first) {
                 guardians.date_batch(sponsor, *inviter, date)?;
-                guardians.raise(Counter::Version(subject))?;
+                guardians.raise_all(&scope, Counter::Version)?;
             }
         }
         let receipt = self.count_motion(pending, threshold, approves, date)?;
         if receipt.is_done && !matches!(motion.order, Order::Invite { .. }) {
-            self.world.guardians.raise(Counter::Version(subject))?;
+            self.world.guardians.raise_all(&scope, Counter::Version)?;
         }
         Ok(Ok(receipt))
     }

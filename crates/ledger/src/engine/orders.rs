@@ -19,7 +19,7 @@ use crate::engine::block::Block;
 use crate::engine::upgrades::{Change, refusal};
 use crate::rules::Rulebook;
 use crate::world::World;
-use crate::world::guardians::counters::{Counter, OrderSubject};
+use crate::world::guardians::counters::{Counter, OrderSubject, Scope};
 use crate::world::lines::Lane;
 use crate::world::prepaid::Prepaid;
 use crate::world::table::decode;
@@ -79,23 +79,22 @@ impl World {
     /// What `action` must name if a block holds it now, unless it is no order.
     pub(crate) fn basis(&mut self, signer: Address, action: &Action) -> Result<Option<Basis>> {
         let subject = OrderSubject::of(action).filter(|_| action.is_order());
-        let Some(subject) = subject else { return Ok(None) };
-        // Each only rises, so the sum is unchanged just if all are.
-        let counters = [Counter::Orders(signer, subject), Counter::Cancels(signer)].into_iter();
-        let mut turn = 0u32;
-        for counter in
-            counters.chain(action.upgrade_digest().map(|it| Counter::CancelsOf(signer, it)))
-        {
+        let Some((subject, scope)) = subject.zip(Scope::of(action)) else { return Ok(None) };
+        let mut turn = self.guardians.read_all(&scope, |it| Counter::Orders(signer, it))?;
+        let cancels = action.upgrade_digest().map(|it| Counter::CancelsOf(signer, it));
+        for counter in cancels.into_iter().chain([Counter::Cancels(signer)]) {
             turn = turn.wrapping_add(self.guardians.counter(counter)?);
         }
         let exists = self.contracts.get(subject.contract.0)?.is_some();
         let term = if exists { self.term_number(subject.contract)? } else { 0 };
-        Ok(Some(Basis { turn, term, version: self.guardians.counter(Counter::Version(subject))? }))
+        Ok(Some(Basis { turn, term, version: self.guardians.read_all(&scope, Counter::Version)? }))
     }
 }
 
 fn judge(block: &mut Block, body: &Body) -> Result<Option<Cause>> {
-    let Some(subject) = OrderSubject::of(&body.action) else { return Ok(None) };
+    let Some((subject, scope)) = OrderSubject::of(&body.action).zip(Scope::of(&body.action)) else {
+        return Ok(None);
+    };
     if let Err(cause) = block.deciders(body.sender, subject.contract)? {
         return Ok(Some(cause));
     }
@@ -114,7 +113,7 @@ fn judge(block: &mut Block, body: &Body) -> Result<Option<Cause>> {
         let holds = named.term == present.term && (is_motion || named.version == present.version);
         cause = (!holds).then_some(Cause::Overtaken);
     }
-    world.guardians.raise(Counter::Orders(body.sender, subject))?;
+    world.guardians.raise_all(&scope, |it| Counter::Orders(body.sender, it))?;
     Ok(cause)
 }
 

@@ -8,6 +8,9 @@ use marrowgate_types::{Action, Address, Hash, Motion, Order, encode};
 use super::{Decision, Guardians, Key, Subject, key};
 use crate::Result;
 
+/// An invitation or a void of more accounts than this is taken to be about all of them.
+const MAX_COUNTED_ACCOUNTS: usize = 16;
+
 /// What an order is about. Two orders with one subject can contradict each other, and no others can.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize)]
 pub(crate) struct OrderSubject {
@@ -27,6 +30,63 @@ pub(crate) enum Part {
     Keys(u32),
     /// The hash of a take-back's accounts.
     UnclaimedMoney(Hash),
+    /// Those orders about [`Part::Invitations`] that name this account among a few.
+    InvitationsOf(u32),
+    /// The others, which may concern any account.
+    WideInvitations,
+}
+
+/// The subjects whose counters make up an order's basis, and those whose counters it raises.
+///
+/// Both are its one subject, except that orders about the invitations of a few accounts do not overtake each
+/// other unless they share an account.
+pub(crate) struct Scope {
+    pub(crate) read: Vec<OrderSubject>,
+    pub(crate) raised: Vec<OrderSubject>,
+}
+
+impl Scope {
+    /// That of an order, or of the withdrawal of one.
+    pub(crate) fn of(action: &Action) -> Option<Self> {
+        match action {
+            Action::Guard { motion, .. } => Some(Self::of_motion(motion)),
+            _ => OrderSubject::of(action).map(Self::only),
+        }
+    }
+
+    pub(crate) fn of_motion(motion: &Motion) -> Self {
+        let whole = OrderSubject::of_motion(motion);
+        if whole.part != Part::Invitations {
+            return Self::only(whole);
+        }
+        let wide = OrderSubject { part: Part::WideInvitations, ..whole };
+        let named = |number| OrderSubject { part: Part::InvitationsOf(number), ..whole };
+        let most = MAX_COUNTED_ACCOUNTS + 1;
+        let accounts: Vec<_> = match &motion.order {
+            Order::Invite { members, .. } => members
+                .iter()
+                .flat_map(|&(first, last)| first..=last)
+                .take(most)
+                .map(named)
+                .collect(),
+            Order::VoidInvitations { members } => {
+                members.iter().copied().take(most).map(named).collect()
+            }
+            _ => Vec::new(),
+        };
+        if (1..most).contains(&accounts.len()) {
+            Self {
+                read: [&accounts[..], &[wide]].concat(),
+                raised: [&accounts[..], &[whole]].concat(),
+            }
+        } else {
+            Self { read: vec![whole], raised: vec![whole, wide] }
+        }
+    }
+
+    fn only(subject: OrderSubject) -> Self {
+        Self { read: vec![subject], raised: vec![subject] }
+    }
 }
 
 impl OrderSubject {
@@ -98,6 +158,26 @@ impl Guardians {
     pub(crate) fn is_cancelled(&mut self, signer: Address, name: Hash) -> Result<bool> {
         let cancels = self.counter(Counter::Cancels(signer))?;
         Ok(cancels != 0 && cancels != self.counter(Counter::CancelsBefore(signer, name))?)
+    }
+
+    /// The sum of the counters that an order reads. Each only rises, so the sum is unchanged just if all are.
+    pub(crate) fn read_all(
+        &mut self,
+        scope: &Scope,
+        counter: impl Fn(OrderSubject) -> Counter,
+    ) -> Result<u32> {
+        scope
+            .read
+            .iter()
+            .try_fold(0u32, |sum, &it| Ok(sum.wrapping_add(self.counter(counter(it))?)))
+    }
+
+    pub(crate) fn raise_all(
+        &mut self,
+        scope: &Scope,
+        counter: impl Fn(OrderSubject) -> Counter,
+    ) -> Result<()> {
+        scope.raised.iter().try_for_each(|&it| self.raise(counter(it)))
     }
 
     pub(crate) fn raise(&mut self, counter: Counter) -> Result<()> {

@@ -261,3 +261,32 @@ fn the_move_keeps_what_blocks_hold_but_for_a_waiting_upgrade_and_ends_what_is_on
         [(1, 1), (2, 2), (3, 3), (1, 2), (2, 3)].map(|(batch, it)| coop.denial(batch, it));
     assert_eq!(denials, [None, None, None, Some(Denial::Superseded), Some(Denial::Superseded)]);
 }
+
+#[test]
+fn an_order_about_invitations_overtakes_just_those_that_may_share_an_account() {
+    let coop = Coop::under(Rules::CURRENT);
+    let void = |members: &[u32]| Order::VoidInvitations { members: members.into() };
+    let orders = [
+        (coop.invitation(1, (1, 1), 9), vec![1]),
+        (coop.invitation(2, (2, 17), 9), Vec::from_iter(2..=17)),
+        (coop.invitation(3, (17, 18), 9), vec![17, 18]),
+        (void(&[1, 18]), vec![1, 18]),
+        (void(&[40]), vec![40]),
+        // It has too many to be told from any other.
+        (coop.invitation(4, (20, 36), 9), Vec::from_iter(1..=40)),
+    ];
+    for (late, own) in &orders {
+        for (first, others) in orders.iter().filter(|it| it.0 != *late) {
+            // Ann's orders raise her turn and the version. Cat's turn stays, so only the version shows them.
+            for officer in [ANN, CAT] {
+                let mut coop = coop.clone();
+                let motion = coop.motion(late.clone());
+                let signed = approval(&mut coop, officer, &motion);
+                coop.carry_out(first.clone());
+                let is_shared = own.iter().any(|it| others.contains(it));
+                let due = is_shared.then_some(Cause::Overtaken);
+                assert_eq!(ends(&mut coop, signed), due, "{late:?} after {first:?}");
+            }
+        }
+    }
+}
