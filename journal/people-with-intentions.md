@@ -17,7 +17,7 @@ A story has 40 events, holds about 28 transactions, and lets about 57 copies arr
 
 - On 0.5.0, four of six stories with mishaps fail. In two a mistyped id replaces a member, and in two a late upgrade undoes its owner's later word.
 - With a planted fault, which gives each try of a withdrawal a new name, it finds the double payment.
-- Under rules 6 it found one needless refusal. A `rekey` that races its own first copy asks to be run again, as an order does. The model allows that in such a race, and nowhere else.
+- Under rules 6 it found one needless refusal. A `rekey` that races its own first copy asked to be run again, as an order does. The model allowed that until the command was fixed (F2734).
 
 ## What failed
 
@@ -25,4 +25,4 @@ A story has 40 events, holds about 28 transactions, and lets about 57 copies arr
 - It demanded that `revoke` succeed. That command ends with an error while another officer's approval stands, though it voids its signer's.
 - **It missed four faults that reading found in the same hour** (F2710 to F2713). Two need a joiner with a leaver's id, one a thief, and one a damaged file. A model finds only what its events can say.
 
-It also lacks restores, halts, changes of the board, votes, bank runs and pots.
+It has since got thieves, undone corrections and votes, and with those it finds F2712 and F2731 in the earlier code. It lacks restores, halts, changes of the board, bank runs and pots.

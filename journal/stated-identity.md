@@ -29,6 +29,26 @@ Only the board knows whether a key is lost, so only `rekey` makes a successor. S
 - **A list still takes a leaver's id.** Refusing all of them would have broken scripts. The bug was a check that knew only each address's last id. It now starts from the pending proposals.
 - **The register refuses too**, and not only the command. An import of 0.5.0 that is half loaded at the move would otherwise split a moved member in two. One that moves nobody loads on.
 
+## A correction to a retired address
+
+Two stories leave the same record: Ada is rekeyed away from a key, and Ben is corrected to it. In one the key was always Ben's. In the other it is stolen, and the correction is a slip.
+
+| Option | Outcome |
+| --- | --- |
+| The correction erases the loss | Undoing it frees the stolen key (F2712). While it stands, the thief gets refunds |
+| The loss is permanent | In the first story Ben's later cash-outs go to Ada. By reasoning, and not built |
+| Undoing puts the earlier loss back | The model of refunds showed one member another's cash-out, since that loss can be the false statement |
+| **Ask with `--not-lost`, and on undoing retire the key as nobody's** | The slip is refused. If it is forced and undone, the thief gets nothing, and refunds wait for `rekey --lost` |
+
+The command asks, and not the register, since the command is where an address is mistyped. Approvers already had to confirm it.
+
+## Votes of a denied key
+
+The register logs, by member and height, each key that the board denies and each that it gives them afterwards. A vote counts unless the last entry for its key, between the vote and the ballot's end, is a denial.
+So undoing a mistaken correction brings the vote back. Giving the vote to the key's real owner instead would have inferred how they meant to vote with other shares.
+
+A check in the tally's loop would have cost every member a further read. The tally instead visits the denials since the ballot opened, of which there are mostly none. The module grew by 4.6 KB.
+
 ## What it costs
 
 - A renumbering of more than 10,000 members takes several proposals, where one import did it.

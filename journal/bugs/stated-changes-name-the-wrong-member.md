@@ -10,6 +10,3 @@ who then got the leaver's refund. `rename` took new ids that sheets refuse, and 
 **Test.** [`treasury/readmit_takes_the_last_holder`](../../tests/regression/cases/treasury/readmit_takes_the_last_holder.py),
 [`treasury/lost_key_of_a_leaver_goes_to_a_joiner`](../../tests/regression/cases/treasury/lost_key_of_a_leaver_goes_to_a_joiner.py) and
 [`treasury/rename_loads_a_damaged_id`](../../tests/regression/cases/treasury/rename_loads_a_damaged_id.py).
-
-**What failed.** F2712, found with these, stays open: undoing a mistaken `correct` does not retire the address again.
-A fix that restored the earlier retirement passed its case, but the model of refunds then found one member's cash-out in another's statement. It was dropped.

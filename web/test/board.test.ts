@@ -122,7 +122,8 @@ test("the board approves a new key, and then a whole sheet", async (t) => {
   await first.see("as the same person with a new key");
   await approve(first);
   await approve(await open(t, bob, rekey));
-  const undoing = await open(t, ann, await propose("correct", "m0", String(members[0]?.[1])));
+  const lost = String(members[0]?.[1]);
+  const undoing = await open(t, ann, await propose("correct", "m0", lost, "--not-lost"));
   await undoing.see("It brings BACK");
   await undoing.press("Sign and reject");
   await undoing.see("Your rejection is final");

@@ -23,12 +23,12 @@ use marrowgate_treasury_types::{
 };
 use treasury_core::approvals::{Approvals, Proposals, require_no_cancel_meanwhile};
 use treasury_core::identity::Claim;
-use treasury_core::layout::{RECOVERY, Register, member};
+use treasury_core::layout::{RECOVERY, Register, Seat, member};
 use treasury_core::record_dates::Record;
 use treasury_core::{Added, labels};
 
 use crate::roll::Roll;
-use crate::votes::Replaces;
+use crate::votes::{Replaces, Vote};
 
 // The officers' calls keep their places in line, so that a tally never passes a vote.
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = false);
@@ -51,6 +51,8 @@ const POLLS: Map<String, Poll> = Map::new(b'i');
 const DETAILS: Map<u32, BallotDetails> = Map::new(b'D');
 /// The deadlines that halts had moved when their ballots were tallied. The ledger forgets old halts.
 const MOVED_DEADLINES: Map<u32, u64> = Map::new(b't');
+/// When the board closed each ballot, since rules 6.
+const CLOSED_MS: Map<u32, u64> = Map::new(b'e');
 /// The number of the last recovery that was paid.
 const RECOVERED: Value<u64> = Value::new(b'x');
 /// The proposals whose action was taken, unless that was under 0.4.0 or earlier.
@@ -90,6 +92,22 @@ impl Poll {
         let held_ms = context().held_ms;
         !self.closed
             && self.closes_ms.is_none_or(|ms| held_ms <= ms || held_ms <= moved_deadline(ms))
+    }
+
+    /// The last moment at which the board can deny a voter's key, while the ballot is not tallied.
+    fn end_ms(&self) -> u64 {
+        match self.closes_ms {
+            _ if self.closed => CLOSED_MS.get(&self.number).unwrap_or(0),
+            closes_ms => closes_ms.map_or(u64::MAX, moved_deadline),
+        }
+    }
+
+    /// The vote that counts for a row of the roll.
+    fn vote_of(&self, roll: &Roll, seat: &Seat) -> Option<Vote> {
+        // The tally has removed the others.
+        let counts =
+            |it: &Vote| !it.is_denied(seat, self.end_ms()) || self.ballot().tally.is_some();
+        votes::of(roll, seat).filter(counts)
     }
 
     fn roll(&self, id: &String) -> Roll {
@@ -195,8 +213,9 @@ mod methods {
         let details = poll.details();
         require!(!details.withdrawn, "the ballot was withdrawn, so it has no result");
         require_no_cancel_meanwhile();
-        let (mut tally, turnout, abstained) =
-            votes::count(&poll.roll(&id), poll.seats_and_choices());
+        let roll = poll.roll(&id);
+        votes::drop_denied(&roll, ballot.height, poll.end_ms());
+        let (mut tally, turnout, abstained) = votes::count(&roll, poll.seats_and_choices());
         let result = BallotResult::of(&details.rules, &tally, roll_of(&ballot), turnout, abstained);
         if details.rules.slate.is_some() {
             slates::save_counts(poll.number, &tally);
@@ -280,8 +299,15 @@ mod methods {
     /// What the member's vote marks, if one stands. An abstention marks nothing.
     #[view]
     fn marks(ballot: String, who: Who) -> Option<Vec<u16>> {
-        let roll = Poll::of(&ballot).roll(&ballot);
-        votes::of(&roll, &roll.claim_of(&who).seat()?).map(|vote| vote.marks())
+        let poll = Poll::of(&ballot);
+        let roll = poll.roll(&ballot);
+        poll.vote_of(&roll, &roll.claim_of(&who).seat()?).map(Vote::marks)
+    }
+
+    /// How many members' votes the tally must check, since the board has corrected their keys.
+    #[view]
+    fn corrections(ballot: String) -> u64 {
+        votes::denied_since(Poll::of(&ballot).ballot().height).count() as u64
     }
 
     /// A page of the ballots, oldest first. An empty page is the end.
@@ -293,10 +319,11 @@ mod methods {
     /// A member's weight and vote, if they are known to be on the roll.
     #[view]
     fn standing(ballot: String, who: Who) -> Option<Standing> {
-        let roll = Poll::of(&ballot).roll(&ballot);
+        let poll = Poll::of(&ballot);
+        let roll = poll.roll(&ballot);
         let seat = roll.claim_of(&who).seat()?;
         Some(Standing {
-            choice: votes::of(&roll, &seat).and_then(|it| it.choice()),
+            choice: poll.vote_of(&roll, &seat).and_then(|it| it.choice()),
             member: member(seat),
         })
     }
@@ -443,6 +470,7 @@ fn open(id: String, question: Question, rules: BallotRules, roll: Register) -> B
 fn close(id: &String, withdrawn: bool) -> Ballot {
     let poll = Poll::of(id);
     let ballot = Ballot { closed: true, ..poll.ballot() };
+    CLOSED_MS.insert(&poll.number, &context().time_ms);
     save(poll.number, &ballot, &BallotDetails { withdrawn, ..poll.details() });
     ballot
 }

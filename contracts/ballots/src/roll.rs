@@ -24,7 +24,7 @@ impl Roll {
             Claim::Own(seat) => seat,
             Claim::Unknown => fail!(
                 "it is unknown for whom this key votes in this ballot, since an earlier release \
-                 recorded too little. If its member had another id or address when the ballot opened, \
+                 recorded too little. If its member had another id or address when it was proposed, \
                  the officers can say so with `treasury link`. Then vote again"
             ),
             Claim::Absent => refuse(context.caller),
@@ -134,6 +134,8 @@ fn refuse(key: Address) -> ! {
         Some(Departure { id, .. }) => fail!(
             "this key was retired, and belongs to nobody now: member {id} votes with their new one"
         ),
-        None => fail!("this key belongs to nobody who was a member when the ballot was opened"),
+        None => {
+            fail!("this key belongs to nobody who was a member when the ballot was first proposed")
+        }
     }
 }

@@ -2,13 +2,18 @@
 //!
 //! Votes can reach the chain in any order. So each names the votes that its signer saw, and replaces
 //! no other of that key. A vote with a new key replaces any with the old, which may be a thief's.
+//!
+//! A vote does not count if the board says afterwards that its key was never that member's. Only what it has
+//! said by the ballot's end matters, since it could otherwise change a result that it has seen.
 
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Count, LastVote, MAX_CHOICES, Tally};
 use treasury_core::Added;
-use treasury_core::layout::Seat;
+use treasury_core::identity::Person;
+use treasury_core::layout::{DENIALS, KEY_STATEMENTS, Seat};
 
+use crate::REGISTER;
 use crate::roll::Roll;
 
 /// By the ballot's number and the member's address in its roll.
@@ -52,6 +57,49 @@ impl Vote {
     pub(crate) fn name(&self) -> LastVote {
         self.name.0.unwrap_or(LastVote::OLD)
     }
+
+    /// Whether it may have been cast with `key`. Earlier releases recorded less of that.
+    fn may_be_by(&self, key: &Address) -> bool {
+        let [start, end] = ends_of(key);
+        self.cast.0.is_none_or(|it| it.key_start == start)
+            && self.key_end.0.is_none_or(|it| it == end)
+    }
+
+    /// Whether the board, by `until_ms`, has since denied that its key was that of the member in `seat`.
+    pub(crate) fn is_denied(&self, seat: &Seat, until_ms: u64) -> bool {
+        let number = REGISTER.link_of(seat).unwrap_or(seat.1.number());
+        let first = (number, (self.name().held_height, Address([0; 32])));
+        let mut is_theirs = true;
+        for ((of, (_, key)), (stated, time_ms)) in KEY_STATEMENTS.at(REGISTER.0).iter_from(&first) {
+            if of != number || time_ms > until_ms {
+                break;
+            } else if self.cast.0.is_some() && self.may_be_by(&key) {
+                is_theirs = stated;
+            }
+        }
+        !is_theirs
+    }
+}
+
+fn ends_of(key: &Address) -> [[u8; 8]; 2] {
+    [0, 3].map(|part| key.0.as_chunks().0[part])
+}
+
+/// The members of whom the board has denied a key since the block `height`. It may repeat one.
+pub(crate) fn denied_since(height: u64) -> impl Iterator<Item = Person> {
+    let denials = DENIALS.at(REGISTER.0).iter_from(&(height, 0));
+    denials.map(|((_, number), id)| Person { number, id, address: None, is_followed: true })
+}
+
+/// Removes the votes that do not count from a ballot that opened at `height`, and ended at `ended_ms`.
+pub(crate) fn drop_denied(roll: &Roll, height: u64, ended_ms: u64) {
+    for person in denied_since(height) {
+        if let Some(seat) = REGISTER.row_in(roll.register, &person).seat()
+            && of(roll, &seat).is_some_and(|it| it.is_denied(&seat, ended_ms))
+        {
+            VOTES.remove(&(roll.ballot, seat.0));
+        }
+    }
 }
 
 /// Which votes of its key a new vote may replace.
@@ -80,11 +128,8 @@ pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) {
         _ => (LISTED, Added(Some(marks))),
     };
     let (voter, context, origin) = (roll.caller(), context(), origin());
-    let [key_start, key_end] = [0, 3].map(|part| context.caller.0.as_chunks().0[part]);
-    let last = of(roll, &voter).filter(|it| {
-        it.cast.0.is_none_or(|it| it.key_start == key_start)
-            && it.key_end.0.is_none_or(|it| it == key_end)
-    });
+    let [key_start, key_end] = ends_of(&context.caller);
+    let last = of(roll, &voter).filter(|it| it.may_be_by(&context.caller));
     let last_ms = last.as_ref().and_then(|it| it.cast.0).map_or(0, |cast| cast.time_ms);
     let (may_replace, time_ms) = match replaces {
         Replaces::Named(nonces) => (last.is_none_or(|it| nonces.contains(&it.name().nonce)), 0),

@@ -253,6 +253,13 @@ pub(crate) fn page(after: u64) -> Vec<(CashOut, Option<String>)> {
     page
 }
 
+/// The id under which a statement shows this cash-out, if any does.
+pub(crate) fn shown_id(number: u64) -> Option<String> {
+    let found = Found::as_stored(number);
+    let owner = found.heir().or_else(|| REGISTER.owner_of(&found.0.address));
+    if found.shown_to()? == found.1 { Some(found.0.member) } else { Some(owner?.1.id) }
+}
+
 pub(crate) fn of_member(
     Identity { number, id, member, .. }: Identity,
     left_with: Option<Address>,

@@ -269,13 +269,21 @@ mod methods {
         cash_outs::page(after.unwrap_or_else(cash_outs::last_exported))
     }
 
+    /// Whose each of these cash-outs is, by the id in their statement. That may not be the row that asked.
+    #[view]
+    fn cash_out_owners(numbers: Vec<u64>) -> Vec<Option<String>> {
+        numbers.into_iter().map(cash_outs::shown_id).collect()
+    }
+
     /// A page of a member's cash-outs, oldest first. An empty page is the end.
     #[view]
     fn cash_outs_of(who: Who, skip: u32) -> Vec<CashOut> {
         let Some(identity) = REGISTER.identity(&who).filter(|it| !it.is_unknown) else {
             return Vec::new();
         };
-        cash_outs::of_member(identity, REGISTER.person(&who).and_then(|it| it.address), skip)
+        let left_with =
+            REGISTER.person(&who).and_then(|it| REGISTER.last_address(&it).or(it.address));
+        cash_outs::of_member(identity, left_with, skip)
     }
 
     /// The run that covers a cash-out's number.

@@ -243,6 +243,12 @@ mod methods {
         REGISTER.identity(&who)
     }
 
+    /// The address that they have, or else left the register with, if it is still theirs.
+    #[view]
+    fn last_address(who: Who) -> Option<Address> {
+        REGISTER.last_address(&REGISTER.person(&who)?)
+    }
+
     /// What the board has last said of an address.
     #[view]
     fn stated(address: Address) -> Option<Stated> {

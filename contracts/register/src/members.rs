@@ -161,7 +161,7 @@ impl Edit {
         require!(
             !last.as_ref().is_some_and(|last| last.cause.retires()),
             "member {id} cannot have a retired address: give another. If retiring it was a mistake, use \
-             `treasury correct`"
+             `treasury correct` with --not-lost"
         );
         last
     }

@@ -1,12 +1,15 @@
 //! The changes of an id or an address. Each comes with its reason, so nothing here is inferred.
 //!
 //! Shares, dividends and votes stay with the member's number. Only a lost key gets a successor.
+//!
+//! A correction to a retired address contradicts the board's earlier statement, and either may be the mistake.
+//! So the address is in use only while that correction stands. Afterwards it is retired again, and nobody's.
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Cause, Member, Payee, Stated, Who};
 use treasury_core::layout::{
-    ADDRESSES, Departure, FORMER, HOLDINGS, Holding, LATEST, LOST_KEYS, MOVED_FROM, MOVES, RENAMES,
-    STATED, key_of,
+    ADDRESSES, DENIALS, Departure, FORMER, HOLDINGS, Holding, KEY_STATEMENTS, LATEST, LOST_KEYS,
+    MOVED_FROM, MOVES, RENAMES, STATED, key_of,
 };
 use treasury_core::{Added, Id};
 
@@ -50,6 +53,7 @@ impl Edit {
             "this address is still in a row: give that member another first"
         );
         let last = FORMER.get(&lost).or_fail("no member has ever had this address");
+        give_key(lost, number);
         if !last.cause.retires() {
             FORMER.insert(&lost, &Departure { cause: Cause::Moved, ..last });
         }
@@ -59,11 +63,14 @@ impl Edit {
     pub(crate) fn correct(&mut self, id: &str, to: Address) {
         let (from, holding) = find(id);
         let number = holding.number();
-        STATED.insert(&from, &Stated::Corrected);
-        STATED.insert(&to, &Stated::Corrected);
         if from == to {
+            note_corrected(&to, false);
             return;
         }
+        give_key(to, number);
+        deny_key(from, number, &holding.id);
+        note_corrected(&to, REGISTER.is_retired(&to));
+        let cause = if note_corrected(&from, false) { Cause::Moved } else { Cause::Removed };
         // A correction may have taken the address from a leaver, who then has it again.
         let has_stayed_away = |last: &Departure| {
             last.cause() == Cause::Left
@@ -71,14 +78,10 @@ impl Edit {
                 && MOVES.get(&(last.number(), LATEST)).is_none_or(|it| it == from)
         };
         let leaver = FORMER.get(&from).filter(has_stayed_away);
-        let passing = self.vacate(&from, &holding, Cause::Removed);
+        let passing = self.vacate(&from, &holding, cause);
         if let Some(leaver) = leaver {
             hand_over(&from, self.time_ms, &passing);
             FORMER.insert(&from, &leaver);
-        }
-        if let Some(last) = FORMER.get(&to).filter(|it| it.cause.retires()) {
-            hand_over(&to, self.time_ms, &last);
-            FORMER.remove(&to);
         }
         self.note_move(number, from, to);
         self.seat_when_free(to, Holding { number: Added(Some(number)), ..holding });
@@ -138,6 +141,12 @@ impl Edit {
     }
 
     pub(crate) fn seat_again(&mut self, address: Address, holding: Holding) {
+        if let Some(last) = FORMER.get(&address).filter(|it| it.cause.retires())
+            && STATED.get(&address) == Some(Stated::BroughtBack)
+        {
+            hand_over(&address, self.time_ms, &last);
+            FORMER.remove(&address);
+        }
         let last = self.vacancy(&holding.id, &address);
         self.seat((address, last), holding.id, holding.number(), holding.shares);
     }
@@ -169,4 +178,31 @@ impl Edit {
 fn succeed(number: u64, lost: Address, successor: Address) {
     STATED.insert(&lost, &Stated::Lost { number, successor });
     LOST_KEYS.insert(&(number, lost), &());
+}
+
+/// Notes that a row is corrected to `address` or away from it, and says whether that was ever retired.
+fn note_corrected(address: &Address, is_retired: bool) -> bool {
+    let was_retired = is_retired || STATED.get(address) == Some(Stated::BroughtBack);
+    STATED.insert(address, if was_retired { &Stated::BroughtBack } else { &Stated::Corrected });
+    was_retired
+}
+
+/// Notes that `key` is or was that of the member with `number`, and so not the lost key of another.
+fn give_key(key: Address, number: u64) {
+    if let Some(loser) = REGISTER.loser_of(&key).filter(|it| *it != number)
+        && let Some(last) = FORMER.get(&key).filter(|it| it.number() == loser)
+    {
+        deny_key(key, loser, &last.id);
+    }
+    if KEY_STATEMENTS.iter_under(&number).next().is_some() {
+        let context = context();
+        KEY_STATEMENTS.insert(&(number, (context.height, key)), &(true, context.time_ms));
+    }
+}
+
+/// Notes that `key` never was that of the member with `number`, which ends their votes with it.
+fn deny_key(key: Address, number: u64, id: &Id) {
+    let context = context();
+    KEY_STATEMENTS.insert(&(number, (context.height, key)), &(false, context.time_ms));
+    DENIALS.insert(&(context.height, number), id);
 }

@@ -7,8 +7,8 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Identity, Who};
 
 use crate::layout::{
-    ALIASES, Departure, FORMER, HANDOVERS, RENAMES, Register, SUMMARY, Seat, TRACES, first_number,
-    key_of, member,
+    ALIASES, Departure, FORMER, HANDOVERS, LATEST, MOVES, RENAMES, Register, SUMMARY, Seat, TRACES,
+    first_number, key_of, member,
 };
 use crate::{Added, Id};
 
@@ -103,6 +103,16 @@ impl Register {
             left,
             is_unknown: !is_followed,
         })
+    }
+
+    /// The address that `person` has, or else left the register with, if it is still theirs.
+    pub fn last_address(self, person: &Person) -> Option<Address> {
+        let latest = |id: Id| self.person(&Who::Id(id.into()))?.address;
+        let moved = MOVES.at(self.0).get(&(person.number, LATEST));
+        let renamed = RENAMES.at(self.0).get(&(person.number, LATEST));
+        let mut known =
+            [moved, latest(renamed.unwrap_or(person.id)), person.address].into_iter().flatten();
+        known.find(|it| person.is_followed && self.is_at(person.number, it))
     }
 
     /// The row that `person` had in the register as it was `kept`.

@@ -113,7 +113,7 @@ impl Register {
         }
     }
 
-    fn is_at(self, number: u64, address: &Address) -> bool {
+    pub(crate) fn is_at(self, number: u64, address: &Address) -> bool {
         self.owner_of(address).is_some_and(|(owner, _)| owner == number)
     }
 }

@@ -15,7 +15,7 @@ impl Register {
         let mut next = stated(&address);
         let owner = match next {
             Some(Stated::Lost { number, .. }) => Some(number),
-            Some(Stated::Corrected) => None,
+            Some(Stated::Corrected | Stated::BroughtBack) => None,
             // If an earlier release has passed it to another row, nobody has said why.
             None => Some(then),
         };
@@ -31,6 +31,8 @@ impl Register {
     pub fn loser_of(self, address: &Address) -> Option<u64> {
         match STATED.at(self.0).get(address) {
             Some(Stated::Lost { number, .. }) => Some(number),
+            // The board has taken back both of its statements about this key.
+            Some(Stated::BroughtBack) => None,
             _ => self.departure(address).filter(|it| it.cause.retires()).map(|it| it.number()),
         }
     }

@@ -132,6 +132,8 @@ pub enum Stated {
         /// Their next address.
         successor: Address,
     },
+    /// It was retired, and the board has corrected a row to it. It is retired again once it is corrected away.
+    BroughtBack,
 }
 
 /// How a member came to leave an address.

@@ -87,6 +87,21 @@ impl Reader {
         view(&self.client, self.treasury.register, "stated", &address).await
     }
 
+    /// The address that someone has, or else left the register with. A register of an earlier release gives none.
+    pub async fn last_address(&self, who: &Who) -> Result<Option<Address>> {
+        default_if_old(view(&self.client, self.treasury.register, "last_address", who).await)
+    }
+
+    /// How many votes the tally of a ballot must check, since the board has corrected their members' keys.
+    pub async fn corrections(&self, ballot: &str) -> Result<u64> {
+        default_if_old(view(&self.client, self.treasury.ballots, "corrections", &ballot).await)
+    }
+
+    /// The id in whose statement each of these cash-outs is, if any. A fund of an earlier release gives no list.
+    pub async fn cash_out_owners(&self, numbers: &[u64]) -> Result<Vec<Option<String>>> {
+        default_if_old(view(&self.client, self.treasury.fund, "cash_out_owners", &numbers).await)
+    }
+
     /// What the pots hold, unless the fund is of a release that had none.
     pub async fn pots(&self) -> Result<Option<crate::Pots>> {
         match view(&self.client, self.treasury.fund, "pots", &()).await {
@@ -598,4 +613,12 @@ pub(crate) async fn view<T: BorshDeserialize>(
 ) -> Result<T> {
     let view = client.view(contract, &CallRequest::new(method, encode(arguments))).await?;
     borsh::from_slice(&view.output).map_err(|_| Error::BadReply(method.into()))
+}
+
+/// What a view gives, or the default if the module is of a release that lacks it.
+fn default_if_old<T: Default>(read: Result<T>) -> Result<T> {
+    match read {
+        Err(error) if error.is_failed_view() => Ok(T::default()),
+        read => read,
+    }
 }

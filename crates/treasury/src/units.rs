@@ -23,9 +23,9 @@ pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
 pub(crate) const CASH_OUT: Units = Units(250);
 const PER_RETURN: u64 = 80;
-const PER_CHANGE: u64 = 150;
+const PER_CHANGE: u64 = 200;
 /// A batch also reads each change from its piece, and checks it against later changes and a registrar's limits.
-const PER_BATCHED_CHANGE: u64 = 180;
+const PER_BATCHED_CHANGE: u64 = 199;
 const PAYOUT_PER_HUNDRED: u64 = 800;
 /// What rounding, a minimum and withholding add to a part that fits 64 bits, and to a larger one.
 const TERMS_PER_HUNDRED: [u64; 2] = [110, 320];
@@ -39,6 +39,7 @@ pub(crate) const LIST_CHUNK: Units = Units(250);
 const PER_MOVE: u64 = 6;
 const PER_LATER_MOVE: u64 = 30;
 const TALLY_PER_HUNDRED: u64 = 400;
+const PER_CORRECTED_VOTE: u64 = 100;
 /// What an election adds to read the whole of a vote, and for each mark.
 const ELECTION_PER_HUNDRED: u64 = 300;
 const MARK_PER_HUNDRED: u64 = 50;
@@ -95,6 +96,11 @@ pub fn tally_under(rules: &BallotRules, members: u64) -> Units {
     // Each seat is filled by two passes over the candidates.
     let ranking = u64::from(candidates) * (2 + seats.div_ceil(2));
     tally(members) + Units(members.div_ceil(100) * per_hundred + ranking)
+}
+
+/// What a tally takes besides, after the board has corrected the keys of this many members.
+pub fn corrected_votes(corrections: u64) -> Units {
+    Units(corrections * PER_CORRECTED_VOTE)
 }
 
 /// The most that the approval which takes `action` takes, or a registrar's call.

@@ -75,6 +75,8 @@ class Holder:
 
     def __init__(self, port: int) -> None:
         self.port, self.passes, self.kept = port, 0, b""
+        self.before: Callable[[bytes], None] = lambda _: None
+        """Is shown each request before the node is."""
         self.api = f"http://127.0.0.1:{serve(self.relay)}"
 
     def relay(self, client: socket.socket) -> None:
@@ -89,6 +91,7 @@ class Holder:
             while head := b"".join(takewhile(lambda line: line != b"\r\n", source)):
                 length = re.search(rb"(?i)content-length: (\d+)", head)
                 request = head + b"\r\n" + source.read(int(length[1]) if length else 0)
+                self.before(request)
                 is_sending = bool(re.match(rb"POST /v1/transactions[ ?]", head))
                 self.passes -= is_sending
                 if is_sending and self.passes < 0:

@@ -2,7 +2,6 @@
 
 import json
 import random
-import re
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -74,13 +73,13 @@ class Office:
         return done.stdout
 
     def do(self, key: Path, words: Words) -> None:
-        """Runs a command, and again if it dies. Only if it races its own copy may it ask for a third try."""
+        """Runs a command, and again if it dies. Only an order that races its copy may need a third try."""
         if not self.is_calm and self.rng.random() < 0.5:
             is_race = self.terminal.stumble(key, *words)
             again = self.terminal.run(key, *words)
             if not again.returncode:
                 return
-            if not (is_race and re.search("command again|propose it again", again.stderr)):
+            if not (is_race and "command again" in again.stderr):
                 raise FaultError("the rerun of a sound command was refused")
         self.must(key, *words)
 

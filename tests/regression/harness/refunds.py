@@ -23,10 +23,11 @@ def is_refused(net: Net, treasury: str, addresses: dict[str, str]) -> bool:
 
 
 def correct(net: Net, treasury: str, addresses: dict[str, str]) -> None:
-    """Gives members these addresses, as no sheet can. The office may be mistaken."""
+    """Gives members these addresses, as no sheet can. The office may be mistaken, and insists."""
     if any(net.json("treasury", "statement", treasury, id)["address"] != it for id, it in addresses.items()):
         assert is_refused(net, treasury, addresses), "a sheet has changed an address"
-        net.json("treasury", "correct", treasury, *(word for row in addresses.items() for word in row))
+        pairs = (word for row in addresses.items() for word in row)
+        net.json("treasury", "correct", treasury, *pairs, "--not-lost")
 
 
 def refund(

@@ -1,6 +1,7 @@
 """The events of a cooperative's life. Each changes the truth, and runs the commands that the manual gives."""
 
 import functools
+import json
 import re
 import subprocess
 from collections.abc import Callable
@@ -10,7 +11,7 @@ from harness.addresses import sheet, someone
 from harness.case import BINARY, WORK
 from harness.mishaps import Words
 from harness.office import FaultError, Office
-from harness.people import COIN, Person, Request
+from harness.people import COIN, Key, Person, Request
 
 
 @functools.cache
@@ -21,7 +22,8 @@ def states_changes() -> bool:
 
 class Story(Office):
     def begin(self, modules: list[Path]) -> None:
-        self.modules, self.has_misplaced_a_key = modules, False
+        self.modules, self.has_misplaced_a_key, self.stolen = modules, False, list[Key]()
+        self.wrongly_retired = set[str]()
         self.contract = self.set_up("contract", "deploy", modules[0], "--upgradable")["contract"]
 
     def member(self) -> Person:
@@ -37,6 +39,11 @@ class Story(Office):
 
     def moving(self, verb: str, person: Person, address: str) -> Words:
         return self.words(verb if states_changes() else "move", person.id, address)
+
+    def put_right(self, person: Person) -> None:
+        """Only of a key that it has once called lost may the office be asked whether it is."""
+        answer = ("--not-lost",) * (person.key.address in self.wrongly_retired)
+        self.decide((*self.moving("correct", person, person.key.address), *answer))
 
     def pay_a_dividend(self) -> None:
         for it in self.truth.members():
@@ -73,8 +80,8 @@ class Story(Office):
                 raise FaultError("a sound transfer was refused")
             self.must(payer.key.file, *words, "--id", name[1])
 
-    def cash_out(self) -> None:
-        person, coins = self.rng.choice(self.truth.people), self.amount()
+    def cash_out(self, person: Person | None = None) -> None:
+        person, coins = person or self.rng.choice(self.truth.people), self.amount()
         self.truth.pay(person, -coins)
         self.do(person.key.file, self.words("cash-out", coins, *self.name(), *person.key.options))
         reference = self.must(self.founder, *self.words("bank list")).splitlines()[-1].split(",")[0]
@@ -94,8 +101,9 @@ class Story(Office):
         elif done.returncode:
             raise FaultError("a sound refund was refused")
 
-    def lose_a_key(self) -> None:
-        person = self.member()
+    def lose_a_key(self, person: Person | None = None) -> None:
+        person = person or self.member()
+        self.stolen.append(person.key)
         person.key = self.new_key()
         self.decide(self.moving("rekey", person, person.key.address))
 
@@ -171,8 +179,49 @@ class Story(Office):
         person, other = self.rng.sample(self.truth.members(), 2)
         person.key, self.has_misplaced_a_key = self.new_key(), True
         self.decide(self.moving("rekey", other, person.key.address))
-        self.decide(self.moving("correct", other, other.key.address))
+        self.wrongly_retired.add(other.key.address)
+        self.put_right(other)
         self.decide(self.moving("rekey", person, person.key.address))
+
+    def thieves_try(self, *words: object) -> None:
+        """They have every key that was lost. What they gain shows in the balances or in the tally."""
+        for key in self.stolen:
+            self.terminal.run(key.file, *words, *key.options)
+
+    def bring_back_a_stolen_key(self) -> None:
+        """The office gives it to a member, insists if it is refused, and undoes that."""
+        victim, other = self.member(), self.member()
+        self.cash_out(victim)
+        self.lose_a_key(victim)
+        mistake, self.has_misplaced_a_key = self.moving("correct", other, self.stolen[-1].address), True
+        for officer in self.officers[: self.threshold]:
+            if self.terminal.run(officer, *mistake).returncode:
+                self.thieves_try(*self.words("cash-out", "--cancel", self.truth.requests[-1].reference))
+                self.must(officer, *mistake, "--not-lost")
+        self.put_right(other)
+        self.thieves_try(*self.words("cash-out", "--cancel", self.truth.requests[-1].reference))
+
+    def hold_a_ballot(self) -> None:
+        """Two members vote yes. Thieves vote no, as does a stranger who is in a row until that is undone."""
+        name, (one, two, absent) = self.name(), self.rng.sample(self.truth.members(), 3)
+        self.decide(self.words("ballot open", *name, "Sell the mill?"))
+        for it in one, two:
+            self.must(it.key.file, *self.words("ballot vote", *name, "yes", *it.key.options))
+        against = self.words("ballot vote", *name, "no")
+        if not self.is_calm and states_changes():
+            for person in two, absent:
+                stranger = self.new_key()
+                self.decide(self.moving("correct", person, stranger.address))
+                if person is absent:
+                    self.must(stranger.file, *against)
+                self.put_right(person)
+        self.thieves_try(*against)
+        self.decide(self.words("ballot close", *name))
+        tally = json.loads(self.must(self.officers[0], "--json", *self.words("ballot tally", *name)))["tally"]
+        if [int(it["shares"]) for it in tally] != [one.shares + two.shares, 0]:
+            raise FaultError(
+                f"{one.shares + two.shares} shares were for, and none against, but not in {tally}"
+            )
 
     def slip_in_a_sheet(self) -> None:
         """It may be refused. If it is not, it must have done no harm."""
@@ -196,12 +245,12 @@ class Story(Office):
             *(self.pay_a_dividend, self.pay_a_list, self.withdraw, self.transfer_without_a_name),
             *(self.cash_out, self.cash_out, self.refund, self.lose_a_key, self.change_an_id),
             *(self.buy_shares, self.leave_or_return, self.set_the_allowance, self.upgrade),
-            self.replace_a_key,
+            *(self.replace_a_key, self.hold_a_ballot),
         ]
         if not self.is_calm:
             events += (self.regret_a_withdrawal, self.regret_an_allowance, self.regret_an_address)
             events += (self.regret_an_upgrade, self.regret_a_replacement, self.slip_in_a_sheet)
-            events += [self.give_a_key_to_the_wrong_member] * states_changes()
+            events += [self.give_a_key_to_the_wrong_member, self.bring_back_a_stolen_key] * states_changes()
         for _ in range(rounds):
             for event in self.rng.sample(events, len(events)):
                 self.terminal.transcript.append(f"# {event.__name__}")

@@ -109,6 +109,7 @@ pub(crate) struct Vote {
     key: Option<Address>,
     nonce: u64,
     cast_ms: u64,
+    held_ms: u64,
     pub(crate) marks: Vec<u16>,
 }
 
@@ -151,6 +152,19 @@ impl Ballot {
             }
         }
         self.is_tallied.then_some(shares)
+    }
+
+    /// A person's vote, unless the board has said between it and the ballot's end that its key was never theirs.
+    pub(crate) fn vote_of(&self, person: Person, register: &Register) -> Option<&Vote> {
+        let end_ms = self.closes_ms.unwrap_or(u64::MAX);
+        let is_denied = |it: &Vote| {
+            it.key.is_some_and(|key| register.has_denied(person, key, it.held_ms..=end_ms))
+        };
+        self.votes.get(&person).filter(|it| self.is_tallied || !is_denied(it))
+    }
+
+    fn close(&mut self, now_ms: u64) {
+        (self.is_closed, self.closes_ms) = (true, Some(now_ms));
     }
 
     fn is_open_at(&self, ms: u64) -> bool {
@@ -251,7 +265,8 @@ impl Model {
                     next.register.force_move(id, *to);
                     next.revision += 1;
                 } else {
-                    next.take(act, None).expect("no release takes an action that is impossible");
+                    next.take(act, None, at)
+                        .expect("no release takes an action that is impossible");
                 }
             }
             (Request::Vote { ballot, .. }, Verdict::Done) => {
@@ -426,6 +441,8 @@ impl Model {
                 let stands =
                     ballot.is_tallied || *cancels == self.ballots.approvals.cancels.len() as u64;
                 require(stands, Rule::LapsesWithCancel)?;
+                let cast = ballot.clone();
+                ballot.votes.retain(|&it, _| cast.vote_of(it, &self.register).is_some());
                 (ballot.is_closed, ballot.is_tallied) = (true, true);
                 // A slate's counts are too many for a receipt, so only a view has them.
                 Ok(match ballot.rules.slate {
@@ -548,7 +565,7 @@ impl Model {
             _ if seen.cancels != now.cancels => Rule::OutlastsOthersCancels,
             _ => Rule::EnoughApprovals,
         };
-        self.take(act, record)?;
+        self.take(act, record, at)?;
         Ok((Verdict::Done, rule))
     }
 
@@ -586,7 +603,7 @@ impl Model {
         )?;
         self.staff.get_mut(&at.sender).unwrap().2 = used;
         self.approvers(act, false).0.clear();
-        self.take(act, None)?;
+        self.take(act, None, at)?;
         Ok((Verdict::Done, Rule::RegistrarWithinLimits))
     }
 
@@ -671,7 +688,7 @@ impl Model {
         }
     }
 
-    fn take(&mut self, act: &Act, record: Option<Members>) -> Result<(), Rule> {
+    fn take(&mut self, act: &Act, record: Option<Members>, at: Moment) -> Result<(), Rule> {
         if self.is_half_loaded && matches!(act, Act::Import { .. }) {
             let done = &mut self.approvals.done;
             done.remove(done.iter().rposition(|it| matches!(it, Act::Import { .. })).unwrap());
@@ -721,7 +738,7 @@ impl Model {
                 };
                 self.ballots.opened.insert(id.clone(), ballot);
             }
-            Act::Close { id } => self.ballots.opened.get_mut(id).unwrap().is_closed = true,
+            Act::Close { id } => self.ballots.opened.get_mut(id).unwrap().close(at.now_ms),
             Act::Move { id, to, back_from } => {
                 require(!self.is_half_loaded, Rule::HalfLoaded)?;
                 let present =
@@ -739,7 +756,7 @@ impl Model {
             Act::Restate(changes) => {
                 require(!self.is_half_loaded, Rule::HalfLoaded)?;
                 let before = self.register.members.clone();
-                require(self.register.restate(changes), Rule::AddressIsFree)?;
+                require(self.register.restate(changes, at.now_ms), Rule::AddressIsFree)?;
                 for (old, new) in
                     before.into_values().zip(self.register.members.clone().into_values())
                 {
@@ -892,7 +909,10 @@ impl Model {
             }
         };
         require(replaces, Rule::LatestVoteStands)?;
-        ballot.votes.insert(voter, Vote { key: Some(key), nonce: at.nonce, cast_ms, marks });
+        ballot.votes.insert(
+            voter,
+            Vote { key: Some(key), nonce: at.nonce, cast_ms, held_ms: at.held_ms, marks },
+        );
         Ok((Verdict::Done, if is_retired { Rule::VoteHeldBeforeMove } else { Rule::VoteCounts }))
     }
 }

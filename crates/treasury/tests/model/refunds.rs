@@ -4,6 +4,7 @@
 //!
 //! - a refund reaches the person who asked, once, unless the office has falsely called a key someone's lost one;
 //! - once the slips are put right, it reaches the key that they hold now, as their dividends do;
+//! - a thief gets nothing with a key that was reported lost, once the slips are put right;
 //! - no late copy of a slip undoes its repair;
 //! - a story without a slip needs no further step.
 
@@ -46,6 +47,8 @@ struct Town {
     is_wrong: bool,
     /// The keys that the office has called lost in the wrong person's name, or passed to another's.
     misstated: Vec<Address>,
+    /// The keys that the office has rightly called lost.
+    stolen: Vec<Address>,
     /// A second copy of each slip, as it was signed.
     copies: Vec<Call>,
     /// How many refunds were made at once, and how many needed the board's word.
@@ -67,7 +70,7 @@ impl Town {
             (0..PEOPLE).map(|at| member(&people[at].id, people[swapped(at)].key(), 1 << at)),
         );
         chain.import(&ImportPlan::first(&sheet).unwrap());
-        let (rng, (open, misstated, copies)) =
+        let (rng, (open, misstated, stolen, copies)) =
             (ChaCha8Rng::seed_from_u64(seed), Default::default());
         Self {
             chain,
@@ -78,6 +81,7 @@ impl Town {
             may_slip,
             is_wrong,
             misstated,
+            stolen,
             copies,
             counts: [0; 2],
         }
@@ -147,6 +151,7 @@ impl Town {
         let change = [rekey(&self.people[named].id, new)];
         if named == person && self.owner(row) == person {
             self.chain.amend(&change);
+            self.stolen.push(row);
         } else {
             assert!(self.slip(&change));
             self.misstated.push(row);
@@ -241,6 +246,10 @@ impl Town {
         }
         let (number, person, from) = self.open.remove(self.rng.random_range(0..self.open.len()));
         let treasury = self.chain.treasury;
+        if self.stolen.contains(&from) && !self.is_wrong {
+            let theft = self.chain.call(from, treasury.cancel_cash_out(number));
+            assert!(theft.failure().is_some(), "the stolen key {from} has taken a refund");
+        }
         if number > self.covered && self.rng.random_bool(0.3) {
             self.chain
                 .run::<()>(ANN, treasury.close_bank_run("r", self.covered + 1, number, [0; 32]));

@@ -1,6 +1,7 @@
 //! The model's members, after "Members" and "The sheet" in docs/reference/treasury.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use marrowgate_treasury::{Change, Member};
 use marrowgate_types::Address;
@@ -25,6 +26,10 @@ pub(crate) struct Register {
     successors: BTreeMap<Address, (Person, Address)>,
     /// The leaver from whom a correction has taken each address.
     displaced: BTreeMap<Address, Person>,
+    /// The retired addresses to which a row has been corrected.
+    once_retired: BTreeSet<Address>,
+    /// When the board said whether a key is a person's, in order.
+    statements: Vec<(u64, Person, Address, bool)>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
     /// Everyone who has left, in order.
@@ -74,7 +79,7 @@ impl Register {
     }
 
     /// Whether the changes were made. They all are, or none.
-    pub(crate) fn restate(&mut self, changes: &[Change]) -> bool {
+    pub(crate) fn restate(&mut self, changes: &[Change], now_ms: u64) -> bool {
         let (mut next, mut rows) = (self.clone(), Vec::new());
         for change in changes {
             let (Change::Rename { id, .. } | Change::Correct { id, .. }) = change else {
@@ -93,7 +98,16 @@ impl Register {
                     if let Some(leaver) = displaced.filter(|it| self.leavers.contains_key(it)) {
                         next.holders.insert(old.address, leaver);
                         next.givers.insert(old.address, leaver);
+                    } else if self.once_retired.contains(&old.address) {
+                        next.retired.insert(old.address, Retired::ByMove);
                     }
+                    let is_lost = self.retired.contains_key(&address)
+                        && (self.successors.contains_key(&address)
+                            || !self.once_retired.contains(&address));
+                    let loser = self.holder_of(address).filter(|_| is_lost);
+                    next.statements.extend(loser.map(|it| (now_ms, it, address, false)));
+                    next.statements.push((now_ms, person, old.address, false));
+                    next.statements.push((now_ms, person, address, true));
                     (person, Member { address, ..old })
                 }
                 _ => unreachable!(),
@@ -104,12 +118,18 @@ impl Register {
                 return false;
             }
             next.displaced.extend(next.owner_of(row.address).map(|it| (row.address, it)));
-            next.retired.remove(&row.address);
+            next.once_retired.extend(next.retired.remove(&row.address).map(|_| row.address));
             next.successors.remove(&row.address);
             next.seat(person, row);
         }
         *self = next;
         true
+    }
+
+    /// Whether the last that the board said of `key` and `person` in that time is that it was never theirs.
+    pub(crate) fn has_denied(&self, person: Person, key: Address, ms: RangeInclusive<u64>) -> bool {
+        let mut all = self.statements.iter();
+        all.rfind(|it| (it.1, it.2) == (person, key) && ms.contains(&it.0)).is_some_and(|it| !it.3)
     }
 
     /// Whether the present release refuses a sheet, since it changes an id or an address.

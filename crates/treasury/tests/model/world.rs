@@ -634,8 +634,7 @@ impl World {
                 let right = voters.iter().find_map(|voter| {
                     let choice = known(
                         ballot
-                            .votes
-                            .get(voter)
+                            .vote_of(*voter, register)
                             .filter(|it| matches!(it.marks[..], [0..16]))
                             .map(|it| it.marks[0] as u8),
                     );
@@ -647,7 +646,8 @@ impl World {
                     let found: Option<Vec<u16>> =
                         self.chain.view(treasury.ballots, "marks", (id, &who));
                     let voter = voters.iter().find(|it| ballot.roll.contains_key(it));
-                    let right = voter.and_then(|it| Some(ballot.votes.get(it)?.marks.clone()));
+                    let right =
+                        voter.and_then(|it| Some(ballot.vote_of(*it, register)?.marks.clone()));
                     self.expect(Rule::VotesFollowPeople, (id, &who, found), (id, &who, right))?;
                 }
             }

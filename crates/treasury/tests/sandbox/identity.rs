@@ -1,8 +1,10 @@
 //! A member stays one member through changes of id and key, and two members never become one.
 
 use marrowgate_ledger::Status;
-use marrowgate_treasury::{Ballot, Cause, Change, Identity, Member, Payment, Tally, Who};
-use marrowgate_types::{Address, Amount};
+use marrowgate_treasury::{
+    Ballot, Cause, Change, Identity, Member, Payment, RegisterAction, Summary, Tally, Who, units,
+};
+use marrowgate_types::{Address, Amount, Call, Hash};
 
 use crate::chain::*;
 use crate::imports::plan;
@@ -164,8 +166,12 @@ fn an_undone_correction_gives_a_leaver_their_address_back_but_no_vote_that_waite
     let Identity { id, left, .. } = identity(&chain, Who::Address(NEW));
     assert_eq!((&*id, left), ("ada", Some(Cause::Left)));
     chain.run::<()>(NEW, treasury.vote("b", NO));
+    let mut theirs = chain.clone();
     chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
-    assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [90, 7]);
+    assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [0, 7]);
+    theirs.amend(&[correct("007", NEW)]);
+    theirs.done::<Ballot>(ANN, treasury.close_ballot("b"));
+    assert_eq!(theirs.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [90, 7]);
 }
 
 #[test]
@@ -188,4 +194,61 @@ fn a_waiting_vote_counts_if_its_key_was_the_members_when_a_block_held_it() {
     chain.fails(too_late, "this key was retired");
     chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
     assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 20_001)).shares, [90, 0]);
+}
+
+#[test]
+fn a_vote_counts_unless_the_board_has_denied_its_key_when_the_ballot_closes() {
+    let (away, back) = (correct("007", NEW), correct("007", OLD));
+    for (changes, shares) in [
+        (vec![away.clone()], 0),
+        (vec![rename("007", "7"), correct("7", NEW), Change::Remove { id: "7".into() }], 0),
+        (vec![away.clone(), back], 90),
+        (vec![away.clone(), lose("007", OLD)], 90),
+        (vec![move_to(NEW)], 90),
+        (vec![move_to(NEW), correct("007", NEWER)], 90),
+        (vec![move_to(NEW), correct("bob", OLD)], 0),
+        (vec![move_to(NEW), lose("bob", OLD)], 0),
+    ] {
+        let mut chain = paid_and_asked();
+        chain.vote(OLD, "b", YES);
+        changes.iter().for_each(|it| chain.amend(std::slice::from_ref(it)));
+        let marks: Option<Vec<u16>> = chain.view(chain.treasury.ballots, "marks", ("b", id("007")));
+        assert_eq!(
+            (marks.is_some(), tally(&mut chain)),
+            (shares > 0, vec![shares, 0]),
+            "{changes:?}"
+        );
+    }
+    let mut chain = paid_and_asked();
+    chain.vote(OLD, "b", YES);
+    chain.done::<Ballot>(ANN, chain.treasury.close_ballot("b"));
+    chain.amend(&[away]);
+    assert_eq!(chain.run::<Tally>(ANN, chain.treasury.tally("b", 2)).shares, [90, 0]);
+}
+
+#[test]
+fn the_units_suffice_if_the_key_of_every_voter_is_corrected_and_every_retired_one_comes_back() {
+    let members = members(200, 64);
+    let mut chain = Chain::with(&members);
+    let (treasury, hashed) = (chain.treasury, |it: &Member| Address(Hash::of(&it.address.0).0));
+    chain.done::<Ballot>(ANN, treasury.open_ballot("b", &yes_or_no(None)));
+    members.iter().for_each(|it| chain.sandbox.fund(it.address, WEALTH));
+    chain.run_all(members.iter().map(|it| (it.address, treasury.vote("b", YES))));
+    let next = || members.iter().zip(members.iter().cycle().skip(1));
+    for changes in [
+        Vec::from_iter(members.iter().map(|it| rekey(&it.id, hashed(it)))),
+        Vec::from_iter(next().map(|(one, other)| correct(&one.id, other.address))),
+        Vec::from_iter(next().map(|(one, other)| correct(&other.id, hashed(one)))),
+    ] {
+        chain.clone().amend(&changes[..32]);
+        let action: RegisterAction = chain.batch(ANN, changes);
+        chain.done::<Summary>(ANN, treasury.propose_to_register(&action));
+    }
+    chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
+    let max_units = units::tally(200)
+        + units::corrected_votes(chain.view(treasury.ballots, "corrections", "b"));
+    assert_eq!(
+        chain.run::<Tally>(ANN, Call { max_units, ..treasury.tally("b", 200) }).shares,
+        [0, 0]
+    );
 }

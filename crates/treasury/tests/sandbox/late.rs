@@ -80,9 +80,15 @@ fn tally_after(keys: &[[Address; 2]], at_the_vote: usize) -> Vec<u128> {
 #[test]
 fn a_waiting_vote_is_that_of_whoever_had_its_key_however_often_that_changes_hands() {
     let (swapped, new) = ([BOB, ANN], [CAT, STRANGER]);
-    assert_eq!(tally_after(&[swapped, new], 0), [1, 1_000]);
-    assert_eq!(tally_after(&[swapped, KEYS], 1), [1, 1_000]);
-    assert_eq!(tally_after(&[swapped, KEYS, swapped], 0), [1, 1_000]);
+    assert_eq!(tally_after(&[swapped, new], 0), [0, 0], "both keys were denied");
+    assert_eq!(
+        tally_after(&[swapped, KEYS], 1),
+        [0, 1_000],
+        "Ann's vote with Bob's key is not his"
+    );
+    assert_eq!(tally_after(&[swapped, KEYS, swapped], 0), [0, 0]);
+    assert_eq!(tally_after(&[swapped, new, KEYS], 0), [1, 1_000]);
+    assert_eq!(tally_after(&[swapped, KEYS, swapped], 1), [1, 0]);
 }
 
 #[test]

@@ -18,7 +18,7 @@ old = sheet(rows)
 treasury = net.treasury(old)["treasury"]
 net.json("treasury", "rekey", treasury, "m0", someone("new key"))
 a, b = (key for key, _ in net.board(treasury, 3, 2)[:2])
-proposal = net.json("treasury", "correct", treasury, "m0", someone("m0"), key=a)["proposal"]
+proposal = net.json("treasury", "correct", treasury, "m0", someone("m0"), "--not-lost", key=a)["proposal"]
 shown = net.run("treasury", "proposals", treasury).stdout
 done = net.run(
     "treasury", *(["import", treasury, old] if CONTROL else ["approve", treasury, proposal]), key=b

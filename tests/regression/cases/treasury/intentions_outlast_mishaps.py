@@ -1,9 +1,10 @@
 """Seeded stories of people who own keys and have intentions, told with the real commands.
 
 Commands die and are run again, their transactions arrive late and twice, officers take mistakes back, and
-sheets slip. The model knows only what people meant. After each event it demands that:
+sheets slip. Thieves try every lost key. The model knows only what people meant, and demands that:
 
 - every key holds what was meant for it, so money reaches its person once;
+- a tally counts the members' own votes, and no other;
 - each subject stands as its latest word left it, whatever has arrived since;
 - no sound command is refused, and no extra step is needed without a slip.
 

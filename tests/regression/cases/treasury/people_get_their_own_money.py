@@ -68,7 +68,7 @@ class Story:
                 if self.may_slip and other.is_member:
                     self.twice("rekey", other.id, one.address)
                     self.ask(one)
-                    self.twice("correct", other.id, other.address)
+                    self.twice("correct", other.id, other.address, "--not-lost")
                 self.twice(self.rng.choice(["rekey", "correct"][: 1 + self.may_slip]), one.id, one.address)
             case 4:
                 self.twice("rename", one.id, one.id + "x")

@@ -21,7 +21,7 @@ else:
     net.json("treasury", "rekey", treasury, "7", someone("new"))
 (ann, _), (bob, _) = net.board(treasury, 2, 2)
 assert "`treasury correct`" in net.run("treasury", "import", treasury, old, key=ann).stderr
-proposal = net.json("treasury", "correct", treasury, "7", lost, key=ann)["proposal"]
+proposal = net.json("treasury", "correct", treasury, "7", lost, "--not-lost", key=ann)["proposal"]
 net.run("treasury", "approve", treasury, proposal, key=bob)
 for officer in (ann, bob):
     net.json("treasury", "dividend", treasury, 210, "--id", "q1", key=officer)

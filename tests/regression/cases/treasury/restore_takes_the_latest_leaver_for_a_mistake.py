@@ -21,7 +21,7 @@ if CONTROL:
     coop.do("import", *leaving)
 mistake = coop.do("rekey", 1002, wrong)["revision"]
 coop.do("import", *leaving)
-coop.do("correct", 1002, right)
+coop.do("correct", 1002, right, "--not-lost")
 coop.run("import", *sheet(f"1001,,80 1002,{right},10 1003,,10", 100), "--undo", mistake)
 coop.do("dividend", 1000, "--id", "dividend-2027")
 spent = coop.net.run("transfer", coop.net.address(), 800, "--account", adas, key=ada).returncode == 0

@@ -20,6 +20,8 @@ assert net.run("treasury", "import", treasury, rows, "--yes").returncode
 net.json("treasury", "rekey", treasury, "ada", new)
 assert CONTROL or is_refused(net, treasury, {"ben": old})
 assert CONTROL or net.run("treasury", "rekey", treasury, "ben", old).returncode
+if not CONTROL:
+    net.run("treasury", "correct", treasury, "ben", old)
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
 refund(net, treasury, reference)
 verdict(net.balance(new) < 1300 * COIN, "the refund went to the lost key", "it went to her new key")

@@ -1,7 +1,7 @@
 """A stolen key stays in use after a mistaken `correct` that named it has been undone.
 
 Ada asks for a cash-out. Her key is stolen, and she gets a new one. The treasurer gives Ben her old address by
-mistake, and undoes that as the manual says. The thief then cancels her cash-out, and gets its coins. With
+mistake, insists if he must, and undoes that. The thief then cancels her cash-out, and gets its coins. With
 --own-row he gives it to Ada herself. With --control he makes no mistake.
 """
 
@@ -19,8 +19,10 @@ net.json("treasury", "cash-out", treasury, 50, key=key)
 reference = net.json("treasury", "statement", treasury, "ada")["cash_outs"][0]["reference"]
 net.json("treasury", "rekey", treasury, "ada", someone("ada"))
 member, right = ("ada", someone("ada")) if "--own-row" in sys.argv else ("ben", bens)
-for address in () if CONTROL else (stolen, right):
-    assert net.run("treasury", "correct", treasury, member, address).returncode == 0
+if not CONTROL:
+    if net.run("treasury", "correct", treasury, member, stolen).returncode:
+        net.json("treasury", "correct", treasury, member, stolen, "--not-lost")
+    net.json("treasury", "correct", treasury, member, right)
 before = net.balance(stolen)
 net.run("treasury", "cash-out", treasury, "--cancel", reference, key=key)
 verdict(net.balance(stolen) > before, "the stolen key got Ada's coins", "it got nothing")

@@ -200,7 +200,8 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 
 async fn tally(Books { reader, .. }: &Books, id: &str) -> anyhow::Result<Call> {
     let Poll { ballot, details, .. } = Poll::find(reader, id).await?;
-    let max_units = units::tally_under(&details.rules, ballot.members);
+    let max_units = units::tally_under(&details.rules, ballot.members)
+        + units::corrected_votes(reader.corrections(id).await?);
     Ok(Call { max_units, ..reader.treasury().tally(id, ballot.members) })
 }
 

@@ -124,7 +124,11 @@ async fn list(books: &Books, table: &mut Stream<'_>) -> anyhow::Result<Notes> {
     let (reader, mut sums, mut after) = (&books.reader, BTreeMap::<_, Amount>::new(), 0);
     let runs = reader.bank_runs().await?;
     while let page @ [_, ..] = &reader.cash_outs(Some(after)).await?[..] {
+        let unsure = Vec::from_iter(page.iter().filter(|it| it.1.is_none()).map(|it| it.0.number));
+        let owners = BTreeMap::from_iter(unsure.iter().zip(reader.cash_out_owners(&unsure).await?));
         for (CashOut { number, member, amount, currency, time_ms, stage, .. }, _) in page {
+            let member =
+                owners.get(number).map_or(&**member, |it| it.as_deref().unwrap_or("(in no row)"));
             let run = run_of(&runs, *number).filter(|_| *stage != CashOutStage::Cancelled);
             let (reference, run) = match run {
                 Some(run) => (reader.treasury().reference_in(run, *number), &*run.id),

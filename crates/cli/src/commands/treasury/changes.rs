@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail};
+use marrowgate_client::api::TransactionInfo;
 use marrowgate_treasury::{
     BEYOND_REGISTRAR, Basis, BatchPlan, Difference, Error, ImportPlan, MAX_BATCH_CHANGES, Proposal,
     RegisterAction, Review, Role, ShareTransfer, Totals, plan_changes,
@@ -151,25 +152,37 @@ pub(super) async fn put(
     note: impl FnOnce(&mut Notes),
 ) -> anyhow::Result<()> {
     // Read first, so that the call lapses if its members change after the trial.
-    put_on(desk, action, desk.books.reader.basis(desk.treasury.register).await?, note).await
+    let basis = desk.books.reader.basis(desk.treasury.register).await?;
+    report(desk, &put_on(desk, action, basis).await?, note)
 }
 
 /// The same for an action that lapses if its members have changed since they were read at this `revision`.
+///
+/// An earlier run of the same command may be what has changed them. So a failure is not reported if
+/// `report_if_so` then finds the register as it was asked to be.
 pub(super) async fn put_since(
     desk: &Desk<'_>,
     action: &RegisterAction,
     revision: u64,
+    report_if_so: impl AsyncFn() -> anyhow::Result<bool>,
 ) -> anyhow::Result<()> {
     let basis = desk.books.reader.basis(desk.treasury.register).await?;
-    put_on(desk, action, Basis { revision, ..basis }, |_| ()).await
+    let sent = put_on(desk, action, Basis { revision, ..basis }).await;
+    let is_unsent = |error: &anyhow::Error| error.to_string().starts_with("nothing was sent");
+    let has_failed = sent.as_ref().map_or_else(is_unsent, |it| it.failure.is_some());
+    let has_changed =
+        async || desk.books.reader.summary().await.is_ok_and(|it| it.revision != revision);
+    if has_failed && has_changed().await && report_if_so().await? {
+        return Ok(());
+    }
+    report(desk, &sent?, |_| ())
 }
 
 async fn put_on(
     desk: &Desk<'_>,
     action: &RegisterAction,
     basis: Basis,
-    note: impl FnOnce(&mut Notes),
-) -> anyhow::Result<()> {
+) -> anyhow::Result<TransactionInfo> {
     let (reader, signer) = (&desk.books.reader, desk.session.signer.address());
     check(&desk.books, action).await?;
     let mut call = desk.treasury.propose_to_register(action);
@@ -182,12 +195,19 @@ async fn put_on(
             }
         }
     }
+    desk.run(marrowgate_treasury::on(call, basis)).await
+}
+
+fn report(
+    desk: &Desk<'_>,
+    sent: &TransactionInfo,
+    note: impl FnOnce(&mut Notes),
+) -> anyhow::Result<()> {
     let describe = desk.if_taken(sheet::describe);
-    desk.send(marrowgate_treasury::on(call, basis), |decision, notes| {
+    desk.report(sent, |decision, notes| {
         note(notes);
         describe(decision, notes);
     })
-    .await
 }
 
 /// Stops if the board's last approval of `action` would fail.

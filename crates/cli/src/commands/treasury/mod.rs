@@ -101,7 +101,7 @@ enum Command {
     /// Give members who have lost a key their new address, or `new` for a new account
     Rekey(restate::Rekey),
     /// Give members their right address, in place of one that was never theirs
-    Correct(restate::Rows),
+    Correct(restate::Correct),
     /// Bring back a member who has left
     Readmit(restate::Readmit),
     /// The same as `rekey` for one member. An earlier address of theirs undoes that, as `correct` does
@@ -161,7 +161,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Officers(args) => amend::set_officers(args, global).await,
         Command::Rename(args) => restate::run(args, restate::Reason::Rename, global).await,
         Command::Rekey(args) => restate::rekey(args, global).await,
-        Command::Correct(args) => restate::run(args, restate::Reason::Correct, global).await,
+        Command::Correct(args) => restate::correct(args, global).await,
         Command::Readmit(args) => restate::readmit(args, global).await,
         Command::Move(args) => restate::move_member(args, global).await,
         Command::MoveShares(args) => changes::move_shares(args, global).await,

@@ -142,7 +142,12 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         Some(identity) => earlier_addresses(&books.reader, identity, &who).await?,
         None => Vec::new(),
     };
-    let left_with = earlier.iter().find(|it| it.cause == Cause::Left).map(|it| it.address);
+    let left_with = match member {
+        Some(_) => None,
+        None => books.reader.last_address(&who).await?,
+    };
+    let left_with =
+        left_with.or(earlier.iter().find(|it| it.cause == Cause::Left).map(|it| it.address));
     let address = member.map(|it| it.address).or(left_with);
     // A retired key votes for nobody, but its member's votes belong in the statement.
     let who = match identity.as_ref().filter(|it| !it.is_unknown) {

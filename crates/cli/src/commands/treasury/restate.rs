@@ -54,6 +54,15 @@ pub(super) struct Rekey {
 }
 
 #[derive(clap::Args)]
+pub(super) struct Correct {
+    #[command(flatten)]
+    rows: Rows,
+    /// Each retired address among them was retired by mistake: that member has its key, and nobody else does
+    #[arg(long)]
+    not_lost: bool,
+}
+
+#[derive(clap::Args)]
 pub(super) struct Move {
     #[command(flatten)]
     send: SendArgs,
@@ -89,13 +98,22 @@ pub(super) enum Reason {
     Rename,
     Rekey,
     Lose,
-    Correct,
+    Correct {
+        not_lost: bool,
+    },
     /// As `Rekey`, but the member's own retired address undoes that.
     Move,
 }
 
 pub(super) async fn rekey(Rekey { rows, lost }: Rekey, global: &Global) -> anyhow::Result<()> {
     run(rows, if lost { Reason::Lose } else { Reason::Rekey }, global).await
+}
+
+pub(super) async fn correct(
+    Correct { rows, not_lost }: Correct,
+    global: &Global,
+) -> anyhow::Result<()> {
+    run(rows, Reason::Correct { not_lost }, global).await
 }
 
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
@@ -146,18 +164,24 @@ pub(super) async fn run(args: Rows, reason: Reason, global: &Global) -> anyhow::
         planner.is_current || matches!(reason, Reason::Rekey | Reason::Move),
         "{NEEDS_RULES_6}"
     );
+    let is_current = planner.is_current;
+    let replan = async || Planner { books, reason, is_current, accounts: None }.plan(&pairs).await;
+    let report_if_so = async || {
+        if !stays(&desk, async || Ok(replan().await?.changes.is_empty())).await? {
+            return Ok(false);
+        }
+        let ids = replan().await?.ids;
+        let ids = Vec::from_iter(ids.iter().map(String::as_str));
+        let wish = match ids[..] {
+            [id] if reason != Reason::Rename => Wish::AddressOf(id),
+            _ => Wish::RowsOf(&ids),
+        };
+        report_unchanged(&desk, wish).await.map(|()| true)
+    };
     let mut plan = planner.plan(&pairs).await?;
     if plan.changes.is_empty() && !args.dry_run {
-        let is_so = async || {
-            Ok(Planner { accounts: None, ..planner }.plan(&pairs).await?.changes.is_empty())
-        };
-        if stays(&desk, is_so).await? {
-            let ids = Vec::from_iter(plan.ids.iter().map(String::as_str));
-            let wish = match ids[..] {
-                [id] if reason != Reason::Rename => Wish::AddressOf(id),
-                _ => Wish::RowsOf(&ids),
-            };
-            return report_unchanged(&desk, wish).await;
+        if report_if_so().await? {
+            return Ok(());
         }
         plan = planner.plan(&pairs).await?;
     }
@@ -171,7 +195,7 @@ pub(super) async fn run(args: Rows, reason: Reason, global: &Global) -> anyhow::
     }
     print_consequences(&shown);
     let old_keys = OldKeys::of_changes(books, &changes, args.despite).await?;
-    send(&desk, changes, revision).await?;
+    send(&desk, changes, revision, report_if_so).await?;
     if reason != Reason::Lose {
         eprintln!("change your sheet too, if it has the old id or address: `import` refuses those");
     }
@@ -189,9 +213,15 @@ async fn is_current(Books { reader, .. }: &Books) -> anyhow::Result<bool> {
     }
 }
 
-async fn send(desk: &Desk<'_>, changes: Vec<Change>, revision: u64) -> anyhow::Result<()> {
+async fn send(
+    desk: &Desk<'_>,
+    changes: Vec<Change>,
+    revision: u64,
+    report_if_so: impl AsyncFn() -> anyhow::Result<bool>,
+) -> anyhow::Result<()> {
     if changes.len() <= MAX_AMENDMENTS / 2 || matches!(changes[0], Change::Lose { .. }) {
-        return changes::put_since(desk, &RegisterAction::Amend(changes), revision).await;
+        return changes::put_since(desk, &RegisterAction::Amend(changes), revision, report_if_so)
+            .await;
     }
     let batch =
         BatchPlan::of_changes(changes, revision, false).context("there are too many changes")?;
@@ -293,14 +323,28 @@ impl Planner<'_> {
                 (!is_so).then_some(Change::Lose { id, address })
             }
             // An earlier release may have passed the address on, and the cash-outs from it wait for this.
-            Reason::Correct if is_there && reader.stated(address).await?.is_some() => None,
-            Reason::Correct => Some(Change::Correct { id, address }),
+            Reason::Correct { .. } if is_there && reader.stated(address).await?.is_some() => None,
+            Reason::Correct { not_lost } => {
+                let left = async || {
+                    anyhow::Ok(
+                        reader.identity(&Who::Address(address)).await?.and_then(|it| it.left),
+                    )
+                };
+                ensure!(
+                    not_lost || !left().await?.is_some_and(Cause::retires),
+                    "nothing was sent: {address} is retired, so its key may be lost or stolen. Check the address. \
+                     If member {id:?} has that key and nobody else does, add --not-lost"
+                );
+                Some(Change::Correct { id, address })
+            }
             _ if is_there => None,
             _ => Some(match reader.identity(&Who::Address(address)).await? {
                 Some(Identity { number: last, left: Some(cause), .. })
                     if cause.retires()
                         && self.reason == Reason::Move
-                        && (last == number || !self.is_current) =>
+                        && (!self.is_current
+                            || last == number
+                                && reader.stated(address).await? != Some(Stated::BroughtBack)) =>
                 {
                     match self.is_current {
                         true => Change::Correct { id, address },
@@ -466,10 +510,20 @@ pub(super) async fn readmit(args: Readmit, global: &Global) -> anyhow::Result<()
             "nothing was sent: {name:?} has not left, and is member {:?}",
             present.id
         );
-        super::undo::void_earlier(&desk.session, desk.treasury).await?;
-        return report_unchanged(&desk, Wish::RowsOf(&[&member.id])).await;
     }
-    let changes = vec![Change::Readmit { number, member }];
+    let report_if_so = async || {
+        let is_back = |it: Identity| it.number == number && it.member.as_ref() == Some(&member);
+        let is_so =
+            async || Ok(reader.identity(&Who::Address(address)).await?.is_some_and(is_back));
+        if !stays(&desk, is_so).await? {
+            return Ok(false);
+        }
+        report_unchanged(&desk, Wish::RowsOf(&[&member.id])).await.map(|()| true)
+    };
+    if report_if_so().await? {
+        return Ok(());
+    }
+    let changes = vec![Change::Readmit { number, member: member.clone() }];
     check_addresses(&desk.books, &changes).await?;
-    changes::put_since(&desk, &RegisterAction::Amend(changes), revision).await
+    changes::put_since(&desk, &RegisterAction::Amend(changes), revision, report_if_so).await
 }

@@ -116,8 +116,9 @@ fn an_approver_must_confirm_the_return_of_a_retired_address() {
     let (treasury, lost) = (office.create(&members), members[0].address);
     office.run("ann", &format!("treasury rekey {treasury} m00000 {}", office.address("member")));
     pair(&office, treasury);
-    let approve =
-        approval_of(&office, treasury, &format!("treasury correct {treasury} m00000 {lost}"));
+    let correction = format!("treasury correct {treasury} m00000 {lost}");
+    office.refuses("ann", &correction, "add --not-lost");
+    let approve = approval_of(&office, treasury, &format!("{correction} --not-lost"));
     let (listed, _) = office.text(&format!("treasury proposals {treasury}"));
     assert!(listed.contains(&format!("{lost}, which was retired")), "{listed}");
     office.refuses("bob", &approve, "brings BACK");
