@@ -8,4 +8,6 @@
 
 **Fix.** The rule now counts. A running call locks its contract, so the listed approvals are those that it found, and it is the last if its own makes them enough. The staff's call never is. If the officers have changed since it was signed, or a cancel has lapsed its proposal, what it found cannot be read, and it is taken to be the last, as before. A larger trial would only have moved the limit.
 
+That was still a guess, and even a last approval can fail and leave the proposal pending. So `revoke` now always sends its call, and the rule only words what it says.
+
 **Test.** [`treasury/long_approval_blocks_a_revocation`](../../tests/regression/cases/treasury/long_approval_blocks_a_revocation.py).

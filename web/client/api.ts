@@ -479,7 +479,13 @@ export interface TransactionInfo {
   /** Who paid the fee, if that was not the sender. */
   payer?: Address;
   /** What came of an officer's word on a motion. `is_done` holds too if it was carried out earlier. */
-  motion?: { is_done: boolean; approvals: number; threshold: number; taken_back: Amount };
+  motion?: {
+    is_done: boolean;
+    approvals: number;
+    threshold: number;
+    taken_back: Amount;
+    taken_back_by: Address[];
+  };
   started_height: number | null;
   ended_height: number | null;
   waiting: Waiting | null;

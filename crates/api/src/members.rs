@@ -167,6 +167,10 @@ pub struct MotionCount {
     /// The money that this transaction took back.
     #[schema(value_type = schema::Amount)]
     pub taken_back: Amount,
+    /// If it took any, the officers who approved that. Rules before 6 did not keep them.
+    #[serde(default)]
+    #[schema(value_type = Vec<schema::Address>)]
+    pub taken_back_by: Vec<Address>,
 }
 
 /// A page of a guardian's batches of invitations, in the order of their keys.

@@ -274,7 +274,9 @@ impl Accounts {
         let deposits = BTreeMap::from_iter(deposits);
         let succeeded = || outcome.receipts.iter().filter(|it| it.status == Status::Succeeded);
         for receipt in succeeded() {
+            let taken_back_by = after.approvers_of_take_back(receipt)?;
             for line in self.lines_of(receipt, deposits.get(&receipt.id).copied(), after) {
+                let line = Line { taken_back_by: taken_back_by.clone(), ..line };
                 unexplained = unexplained.wrapping_sub(signed(line.entry.amount));
                 let Some(at) =
                     rows.iter().position(|(.., row)| is_row_of(&line, row, self.decimals))

@@ -7,6 +7,7 @@ mod backup;
 mod chain;
 mod collections;
 mod restarts;
+mod sheets;
 mod storage;
 mod wire;
 
@@ -22,7 +23,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 14] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
     Target { name: "card", seeds: restarts::cards, check: restarts::check_card },
     Target { name: "restart", seeds: restarts::restarts, check: restarts::check_restart },
@@ -34,6 +35,7 @@ pub const TARGETS: [Target; 13] = [
     Target { name: "file", seeds: storage::files, check: storage::check_file },
     Target { name: "log", seeds: storage::logs, check: storage::check_log },
     Target { name: "chunks", seeds: storage::chunks, check: storage::check_chunks },
+    Target { name: "pairs", seeds: sheets::pairs, check: sheets::check_pairs },
     Target { name: "parcel", seeds: backup::parcels, check: backup::check_parcel },
     Target { name: "bundle", seeds: backup::bundles, check: backup::check_bundle },
 ];

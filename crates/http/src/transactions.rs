@@ -290,8 +290,14 @@ fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> R
         Kind::Guard(guard) if info.failure.is_none() => {
             let (is_done, approvals, threshold) = (guard.is_done, guard.approvals, guard.threshold);
             let taken_back = guard.moved.iter().map(|&(_, _, amount)| amount).sum();
-            info.motion =
-                Some(marrowgate_api::MotionCount { is_done, approvals, threshold, taken_back });
+            let taken_back_by = snapshot.confirmed.state.approvers_of_take_back(receipt)?;
+            info.motion = Some(marrowgate_api::MotionCount {
+                is_done,
+                approvals,
+                threshold,
+                taken_back,
+                taken_back_by,
+            });
         }
         Kind::Call(call) => {
             info.contract = Some(call.contract);

@@ -103,12 +103,20 @@ pub struct Line {
     pub balance: Amount,
     /// How it changed each of [`Pot::FIXED`].
     pub pots: [Change; 2],
+    /// The officers who approved it, if it is a take-back of which the chain keeps them.
+    pub taken_back_by: Vec<Address>,
 }
 
 impl Line {
     /// The line of a change that is no payment of the fund.
     pub fn of_entry(entry: AccountEntry, balance: Amount) -> Self {
-        Self { entry, booked: None, balance, pots: [Change::In(Amount::ZERO); 2] }
+        Self {
+            entry,
+            booked: None,
+            balance,
+            pots: [Change::In(Amount::ZERO); 2],
+            taken_back_by: Vec::new(),
+        }
     }
 
     /// The line of a payment that landed in this block and transaction, without its balance.
@@ -126,7 +134,11 @@ impl Line {
         };
         let (reason, counterparty, memo) = (Reason::Payment, None, None);
         let entry = AccountEntry { height, time, transaction, reason, amount, counterparty, memo };
-        Self { entry, pots: booked.pot_changes(pots), booked: Some(booked), balance: Amount::ZERO }
+        Self {
+            pots: booked.pot_changes(pots),
+            booked: Some(booked),
+            ..Self::of_entry(entry, Amount::ZERO)
+        }
     }
 
     /// Whether a member handed in coins, or got them back by a cancel. The fund wrote either's reference.
@@ -145,6 +157,7 @@ impl Line {
             booked,
             balance,
             pots,
+            taken_back_by,
         } = self;
         let (payment, particulars) = (
             booked.as_ref().map(|it| &it.payment),
@@ -166,10 +179,12 @@ impl Line {
             Some(PaymentKind::Grant) => ("grant", None),
             Some(PaymentKind::List(_)) => ("list", None),
         };
-        let approvers = match particulars {
-            Some(it) => Some(Vec::from_iter(it.approvers.iter().map(Address::to_string)).join(" ")),
+        let listed = |all: &[Address]| Vec::from_iter(all.iter().map(Address::to_string)).join(" ");
+        let approvers = match (particulars, payment) {
+            (Some(it), _) => listed(&it.approvers),
             // Earlier releases did not record them.
-            None => payment.map(|_| "unknown".into()),
+            (None, Some(_)) => "unknown".into(),
+            (None, None) => listed(taken_back_by),
         };
         [
             Cell::of(Some(in_words(*time))),
@@ -181,7 +196,7 @@ impl Line {
             Cell::sum(particulars.map_or(Amount::ZERO, |it| it.retained)),
             Cell::of(booked.as_ref().and_then(|it| it.title.as_ref())),
             Cell::of(other),
-            Cell::of(approvers),
+            Cell::Text(approvers),
             Cell::of(payment.map(|it| in_words(Timestamp(it.time_ms)))),
             Cell::of(*transaction),
             Cell::of(Some(height)),
@@ -265,7 +280,23 @@ impl Books {
         books.period.to = Some(period.to.map_or(now, |to| to.min(now)));
         books.enter_payments(&reader).await?;
         books.name_taken_back(&reader).await?;
+        books.enter_approvers_of_take_backs(&reader).await?;
         Ok(books)
+    }
+
+    /// One transaction can empty hundreds of accounts, and is read once.
+    async fn enter_approvers_of_take_backs(&mut self, reader: &Reader) -> Result<(), Error> {
+        for lines in self.lines.chunk_by_mut(|a, b| a.entry.transaction == b.entry.transaction) {
+            let AccountEntry { reason: Reason::TakenBack, transaction: Some(id), .. } =
+                lines[0].entry
+            else {
+                continue;
+            };
+            let count = reader.client().transaction(id).await?.and_then(|it| it.motion);
+            let approvers = count.ok_or(Error::BooksDoNotAddUp)?.taken_back_by;
+            lines.iter_mut().for_each(|line| line.taken_back_by.clone_from(&approvers));
+        }
+        Ok(())
     }
 
     /// Gives money that came from an unclaimed account the id of its member as a reference.

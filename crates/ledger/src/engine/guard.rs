@@ -139,7 +139,11 @@ impl Block {
                 guardians.raise_all(&scope, Counter::Version)?;
             }
         }
+        let approvers = self.world.guardians.approvers(&pending)?;
         let receipt = self.count_motion(pending, threshold, approves, date)?;
+        if !receipt.moved.is_empty() {
+            self.world.guardians.note_take_back(officer, body.nonce, approvers);
+        }
         if receipt.is_done && !matches!(motion.order, Order::Invite { .. }) {
             self.world.guardians.raise_all(&scope, Counter::Version)?;
         }

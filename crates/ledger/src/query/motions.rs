@@ -6,7 +6,7 @@ use crate::world::World;
 use crate::world::boards::Term;
 use crate::world::guardians::motions::{Mark, OrderId, Termless, motion_name};
 use crate::world::guardians::{Decision, FeeAllowance};
-use crate::{BadKeyChange, Result, State};
+use crate::{BadKeyChange, Receipt, Result, State};
 
 const PAGE_MOTIONS: usize = 1_000;
 /// A search for a motion reads this many at a time.
@@ -105,6 +105,14 @@ impl Present {
 }
 
 impl State {
+    /// The officers on whose word this transaction took money back. Only rules 6 and later keep them.
+    pub fn approvers_of_take_back(&self, receipt: &Receipt) -> Result<Vec<Address>> {
+        if receipt.taken_back().is_empty() {
+            return Ok(Vec::new());
+        }
+        self.current_world()?.guardians.approvers_of_take_back(receipt.sender, receipt.nonce)
+    }
+
     /// What an order of `signer`'s names if they sign it now. Any other action has none, and nor has any
     /// before rules 6.
     pub fn basis(&self, signer: Address, action: &Action) -> Result<Option<Basis>> {

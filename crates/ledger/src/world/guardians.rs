@@ -73,6 +73,7 @@ pub(crate) enum Decision {
     Move(Move),
     /// The hash of an order.
     Order(Hash),
+    Approvers(Vec<Address>),
 }
 plain_row!(Decision);
 
@@ -100,6 +101,8 @@ enum Subject {
     Counter,
     /// The order about one subject that an officer approved last.
     Choice,
+    /// Who approved the order by which a transaction took money back. These rows belong to no guardian.
+    TakeBack,
 }
 
 /// The part of a member's address that is before its number.

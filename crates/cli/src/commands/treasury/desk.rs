@@ -108,6 +108,11 @@ impl Desk<'_> {
         self.session.send_until(self.sign(call).await?, self.until).await
     }
 
+    /// Sends a call, and waits until a block holds it.
+    pub(super) async fn queue(&self, call: Call) -> anyhow::Result<TransactionInfo> {
+        self.session.send_until(self.sign(call).await?, Until::Held).await
+    }
+
     /// An approval that lapses if what it depends on changes from now on.
     pub(super) async fn on_basis(&self, approval: Call) -> anyhow::Result<Call> {
         let basis = self.books.reader.basis(approval.contract).await?;
@@ -268,8 +273,9 @@ impl Desk<'_> {
         let first = pay::first_proposal(&self.books, order, &call, Some(signer.address())).await?;
         let action = Action::Call(self.prepare_after(first.clone(), call.clone()).await?);
         if let Some(first) = first {
-            // Whatever fails this fails the approval too, which then says why.
-            let sent = self.session.send_quietly(signer.sign(Action::Call(first))?, until).await;
+            // Only a block puts it ahead of the approval. Whatever fails it fails that too, which then says why.
+            let first = signer.sign(Action::Call(first))?;
+            let sent = self.session.send_quietly(first, Until::Held).await;
             sent.context("the payment was not sent, since its proposal comes first")?;
         }
         self.send_or_follow(signer.sign_with(nonce, action)?, &call, until).await

@@ -401,7 +401,7 @@ fn fate_in_words(fate: Fate) -> &'static str {
     match fate {
         Fate::Pending => "this proposal has only just been made: run the command again",
         Fate::Running => {
-            "it is too late, because this is being carried out: only `treasury stop` ends it"
+            "an approval of this is running, and may be carrying it out: only `treasury stop` ends that"
         }
         Fate::Done => "it is too late, because this has been carried out",
         Fate::Revoked => "no such proposal is pending: it was revoked, or given up half way",
@@ -424,12 +424,19 @@ pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> 
         return motions::revoke(desk, &agenda, open).await;
     }
     let (id, (all, unlisted)) = (args.proposal.0, pending(&desk.books).await?);
+    // Only its end shows whether a running approval is the last. If it is not, or fails, this one counts.
+    if let (Fate::Running, Some(part)) = desk.books.reader.fate(id).await? {
+        let sent = desk.queue(desk.treasury.revoke_all(part, id)).await?;
+        let why = fate_in_words(Fate::Running);
+        bail!(
+            "{why}. Your revocation, transaction {}, counts if this is still pending then",
+            sent.id
+        );
+    }
     let (part, action) = match all.into_iter().find(|pending| pending.id == id) {
         Some(Pending { part, action, .. }) => (part, action),
         None => (holder(&desk, id, &unlisted).await?, args.proposal.to_string()),
     };
-    let is_running = desk.books.reader.fate(id).await?.0 == Fate::Running;
-    ensure!(!is_running, "nothing was sent: {}", fate_in_words(Fate::Running));
     let sent = desk.send_anew(desk.treasury.revoke_all(part, id)).await?;
     let found_none = sent.output.as_deref() == Some(&encode(&false));
     ensure!(!found_none, NOT_APPROVED);
@@ -452,7 +459,7 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
     let final_state = desk.books.client.at(Level::Final).allow_stale();
     let settled = Reader::new(&final_state, desk.treasury);
     match (fate, part) {
-        (Fate::Pending, Some(part)) => return Ok(part),
+        (Fate::Pending | Fate::Running, Some(part)) => return Ok(part),
         (Fate::Done, Some(part)) => {
             if !matches!(settled.recorded_fate(part, id).await, Ok(Fate::Done)) {
                 await_finality().await?;

@@ -155,7 +155,7 @@ impl<'a> Board<'a> {
     async fn say(&self, motion: &Motion, approval: Option<u32>) -> anyhow::Result<Notes> {
         let (id, approves) = (motion.id(), approval.is_some());
         let action = in_words(&self.books, &motion.order).await?;
-        let (transaction, MotionCount { is_done, approvals, threshold, taken_back }) =
+        let (transaction, MotionCount { is_done, approvals, threshold, taken_back, .. }) =
             self.send(motion, approval).await?;
         let mut notes = Notes::default();
         notes.add(if approves { "action" } else { "revoked" }, action);

@@ -175,7 +175,9 @@ fn a_board_of_two_invites_voids_and_takes_back_only_what_was_never_claimed() {
     assert_eq!(office.balance(coop.treasury.parse().unwrap()), Amount(3 * COIN));
     assert_eq!(coop.history(&coop.account("002").to_string())[1], "-2 ");
     assert_eq!(coop.board("statement", "002")["taken_back"][0]["amount"], json!(Amount(2 * COIN)));
-    assert!(office.text(&coop.words("books", "")).0.contains("taken back from 002"));
+    let books = office.text(&coop.words("books", "")).0;
+    let line = books.lines().find(|it| it.contains("taken back from 002")).unwrap();
+    assert!(line.contains(&format!(",{ann} {bob},")), "{line}");
     assert_eq!(coop.board("accounts", "")["claimed"], 1);
     coop.audit();
 }

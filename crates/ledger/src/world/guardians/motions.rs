@@ -7,7 +7,7 @@
 //! Carrying an order out ends all its motions, and uses up its approvals as a revocation would.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Hash, Motion, Timestamp, encode};
+use marrowgate_types::{Address, Hash, Motion, Nonce, Timestamp, encode};
 
 use super::counters::OrderSubject;
 use super::{Decision, Guardians, Key, Subject, key};
@@ -95,7 +95,34 @@ pub(crate) fn motion_name(until: Timestamp, Hash(mut id): Hash) -> Hash {
     Hash(id)
 }
 
+fn take_back(sender: Address, nonce: Nonce) -> Key {
+    key(Address([0; 32]), Subject::TakeBack, Hash::of(&encode(&(sender, nonce))).0)
+}
+
 impl Guardians {
+    /// Keeps, for the books, who approved the order by which this transaction took money back.
+    pub(crate) fn note_take_back(
+        &mut self,
+        sender: Address,
+        nonce: Nonce,
+        approvers: Vec<Address>,
+    ) {
+        self.0.set(take_back(sender, nonce), Some(Decision::Approvers(approvers)));
+    }
+
+    pub(crate) fn approvers_of_take_back(
+        &mut self,
+        sender: Address,
+        nonce: Nonce,
+    ) -> Result<Vec<Address>> {
+        let row = self.0.get(take_back(sender, nonce))?;
+        Ok(if let Some(Decision::Approvers(approvers)) = row {
+            approvers.clone()
+        } else {
+            Vec::new()
+        })
+    }
+
     pub(crate) fn motion(&mut self, motion: &Motion) -> Result<&mut Option<Decision>> {
         let name = motion_name(motion.until, motion.id());
         self.0.slot(key(Address::of_member(motion.guardian, 0), Subject::Motion, name.0))
