@@ -93,6 +93,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [disputed-accounts](disputed-accounts.md) | What happens when an account's keys disagree? |
 | [console](console.md) | How does the console stay light, hold a key, and show strangers' text safely? |
 | [board-in-the-console](board-in-the-console.md) | What does an officer read and sign in a browser? |
+| [true-figures-in-the-console](true-figures-in-the-console.md) | How does a page avoid showing a figure that the chain would not act on? |
 | [console-sending](console-sending.md) | How does the console send, so that no page forgets what may have been paid? |
 | [keys-from-passkeys](keys-from-passkeys.md) | How does every member's key follow from their passkey? |
 | [large-imports-in-the-console](large-imports-in-the-console.md) | How can a browser check and load a large import? |

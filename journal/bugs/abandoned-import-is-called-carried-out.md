@@ -6,6 +6,6 @@
 
 **Cause.** The register counts an import as taken from its approval on, and the page asks only whether some import is unfinished.
 
-**Fix.** None yet.
+**Fix.** The register records that the import was replaced, and the page says so.
 
-**Test.** F1426 in `web/test/proposals.test.ts`, which is expected to fail.
+**Test.** `web/test/proposals.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the commands have that warning, in slips.rs, and it counts only lists that have been paid.
 
-**Fix.** None has been tried yet.
+**Fix.** The page names a like list that is paid or under way, and [takes a second look](../true-figures-in-the-console.md) if one appears while it is open. It refuses an id that looks like one under way.
 
-**Test.** [`treasury/like_list_is_paid_again_unwarned`](../../tests/regression/cases/treasury/like_list_is_paid_again_unwarned.py), which is expected to fail.
+**Test.** [`treasury/like_list_is_paid_again_unwarned`](../../tests/regression/cases/treasury/like_list_is_paid_again_unwarned.py), and `web/test/repeats.test.ts`.

@@ -291,6 +291,13 @@ export interface Guardian {
 /** What has become of a motion. It is `unknown` if no block has recorded it. */
 export type MotionFate = "pending" | "done" | "revoked" | "lapsed" | "unknown";
 
+export interface MotionSearch {
+  fate: MotionFate | null;
+  /** Set if it is `done` only because another motion has carried out the same order. */
+  by_another?: boolean;
+  next: Hex | null;
+}
+
 export interface AccountHistory {
   height: number;
   address: Address;

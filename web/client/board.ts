@@ -11,6 +11,7 @@ import { type Excerpt, type ImportTerms, misfit, PublishedImport } from "./impor
 import type { SigningKey } from "./key.ts";
 import { type Basis, isLast, lineAt, type Officers, stands, TRIAL_UNITS } from "./line.ts";
 import { strandsMoney } from "./recipient.ts";
+import { isSameId, likeList, mayBeRespelt } from "./repeats.ts";
 import type { Signer } from "./transaction.ts";
 import { pause } from "./transport.ts";
 import {
@@ -183,8 +184,8 @@ export class Board {
     }
   }
 
-  /** What `officer`'s approval would find, once the calls that run or wait before it have ended. */
-  async ahead(proposal: Proposal, officer: Address): Promise<Ahead> {
+  /** What an approval, by `officer` if given, would find once the calls that run or wait before it have ended. */
+  async ahead(proposal: Proposal, officer: Address = ""): Promise<Ahead> {
     const officers = await this.officers();
     const suffice = (others: Iterable<Address>) =>
       new Set(others).add(officer).size >= officers.threshold;
@@ -246,6 +247,16 @@ export class Board {
     return (
       part === "fund" && !!(await view(this.treasury.fund, "payment", { id: action.order.id }))
     );
+  }
+
+  /** A list with the count and totals of this one, which is paid or will be before it. */
+  async likeList(proposal: Proposal): Promise<{ id: string; isPaid: boolean } | null> {
+    if (proposal.part !== "fund" || !listOf(proposal.action.order)) return null;
+    // Read first, so that a payout which ends meanwhile is not missed.
+    const { payments } = await this.ahead(proposal);
+    const paid = (await this.treasury.dividends("confirmed")).map(({ order }) => order);
+    const like = likeList(proposal.action.order, [...payments, ...paid]);
+    return like ? { id: like.id, isPaid: paid.includes(like) } : null;
   }
 
   /** What its proposer says that a payment is for. */
@@ -434,11 +445,20 @@ export class Board {
     const { failure } = await contract.simulate(officer, "approve_on", args, limit);
     if (failure && !(isPayout && failure.code === "out_of_units")) return failure.message;
     if (proposal.part !== "fund") return null;
-    return mayBeLast ? this.#shortfall(proposal.action.order, payments) : null;
+    const { order } = proposal.action;
+    const paid = (await this.treasury.payments("confirmed")).map((it) => it.order);
+    const old = mayBeRespelt(order, [...payments, ...paid]);
+    if (old)
+      return `it may repeat the payment “${old.id}”, which has the same terms. Only \`marrowgate treasury approve\` can compare these ids, so approve it with that`;
+    return this.#hindrance(order, payments, mayBeLast);
   }
 
-  /** Why the fund could not pay `order` after the `earlier` payments, if it could not. */
-  async #shortfall(order: PaymentOrder, earlier: PaymentOrder[]): Promise<string | null> {
+  /** Why an approval of `order` would fail after the `earlier` payments. Only the last one needs the money. */
+  async #hindrance(
+    order: PaymentOrder,
+    earlier: PaymentOrder[],
+    mayBeLast: boolean,
+  ): Promise<string | null> {
     const [{ balance }, kept, pots] = await Promise.all([
       this.#client.account(this.treasury.address),
       this.treasury.setAside("confirmed"),
@@ -458,19 +478,24 @@ export class Board {
     };
     const free = BigInt(balance) - BigInt(kept) - BigInt(pots?.total ?? 0);
     let left = free > 0n ? free : 0n;
-    const made = new Set<string>();
+    const made: string[] = [];
+    const twinOf = ({ id }: PaymentOrder) => made.find((it) => isSameId(it, id));
     for (const it of earlier) {
       // Asked after the balance was read, so that a payment which lands now counts only once.
-      if (made.has(it.id) || (await view(this.treasury.fund, "payment", { id: it.id }))) continue;
+      if (twinOf(it) || (await view(this.treasury.fund, "payment", { id: it.id }))) continue;
       const amount = await cost(it);
       if (amount > left) continue;
       left -= amount;
       if (typeof it.kind === "object" && "Release" in it.kind) left += BigInt(it.amount);
-      made.add(it.id);
+      made.push(it.id);
     }
-    if (made.has(order.id)) return "a payment with its id is approved already, and is under way";
+    const twin = twinOf(order);
+    if (twin && twin !== order.id)
+      return `its id looks like “${twin}”, which is approved already, and is being paid`;
+    if (!mayBeLast) return null;
+    if (twin) return "a payment with its id is approved already, and is under way";
     if ((await cost(order)) <= left) return null;
-    const beside = made.size
+    const beside = made.length
       ? "the payments that are under way"
       : "what is set aside for cash-outs";
     return `the treasury holds too little beside ${beside}: transfer more to it first`;

@@ -137,11 +137,15 @@ export class Client {
 
   /** What has become of one of a guardian's motions. It is null at a node of 0.4.0, which cannot tell. */
   async motionFate(guardian: api.Address, id: api.Hex): Promise<api.MotionFate | null> {
-    type Search = { fate: api.MotionFate | null; next: api.Hex | null };
+    return (await this.searchMotion(guardian, id))?.fate ?? null;
+  }
+
+  /** The whole answer with which that search ends. */
+  async searchMotion(guardian: api.Address, id: api.Hex): Promise<api.MotionSearch | null> {
     const path = `/v1/guardians/${segment(guardian)}/motions/${encodeURIComponent(id)}`;
     for (let query = {}; ; ) {
-      const search = await unlessNotFound(this.#read<Search>(path, query));
-      if (!search?.next) return search?.fate ?? null;
+      const search = await unlessNotFound(this.#read<api.MotionSearch>(path, query));
+      if (!search?.next) return search;
       query = { from: search.next };
     }
   }

@@ -4,10 +4,13 @@ import type { Computation, Hex, Level, MotionFate } from "./api.ts";
 import type { Board } from "./board.ts";
 import type { Client } from "./client.ts";
 import type { Contract } from "./contract.ts";
-import { type Basis, isLast, proposalId, wordOf } from "./line.ts";
+import { type Basis, has, isLast, proposalId, wordOf } from "./line.ts";
 
-/** An import or a recovery is `unfinished` from its last approval until its last call. */
-export type Fate = MotionFate | "unfinished";
+/**
+ * An import or a recovery is `unfinished` from its last approval until its last call, and an import may be
+ * `replaced` meanwhile. Before rules 6 the register recorded that as a revocation, which leaves it `given up`.
+ */
+export type Fate = MotionFate | "unfinished" | "replaced" | "given up" | "done by another";
 
 /** The calls that are carrying proposals out. A contract lists those as pending until they end. */
 export async function runningProposals(
@@ -36,7 +39,7 @@ export async function fateOf(
 ): Promise<Fate> {
   const { fund, register, ballotBox } = board.treasury;
   const ask = async (contract: Contract, doneView?: string): Promise<Fate> => {
-    if (contract.methods.some(({ name }) => name === "fate"))
+    if (has(contract, "fate"))
       return (await contract.view<string>("fate", { proposal }, level)).toLowerCase() as Fate;
     // The modules of 0.4.0 record only what was done, and its ballots not even that.
     return doneView && (await contract.view(doneView, { proposal }, level)) ? "done" : "unknown";
@@ -47,11 +50,21 @@ export async function fateOf(
     ask(ballotBox),
   ]);
   if (fates[0] === "done" && (await isUnfinished(board, proposal, level))) return "unfinished";
-  return (
-    fates.find((fate) => fate !== "unknown") ??
-    (await client.at(level).motionFate(register.info.address, proposal)) ??
-    "unknown"
-  );
+  if (fates[0] === "revoked") {
+    if (has(register, "was_replaced") && (await register.view("was_replaced", { proposal }, level)))
+      return "replaced";
+    if (((await client.genesis()).rules ?? 0) < 6) return "given up";
+  }
+  const known = fates.find((fate) => fate !== "unknown");
+  if (known) return known;
+  const motion = await client.at(level).searchMotion(register.info.address, proposal);
+  return motion?.by_another ? "done by another" : (motion?.fate ?? "unknown");
+}
+
+/** How often earlier proposals with this id are known to have been carried out. Only the register's can recur. */
+export async function timesDoneBefore({ treasury }: Board, proposal: Hex): Promise<number> {
+  const [{ register }, view] = [treasury, "times_taken_before"];
+  return has(register, view) ? register.view(view, { proposal }, "confirmed") : 0;
 }
 
 async function isUnfinished(board: Board, id: Hex, level: Level): Promise<boolean> {

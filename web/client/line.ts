@@ -48,7 +48,8 @@ export const TRIAL_UNITS = 5_000;
 /** In the fund's refusals of an approval that is revoked, or was signed for an earlier record date. */
 const VOID = /you have revoked this approval|the register has changed since/;
 
-const has = ({ methods }: Contract, view: string) => methods.some(({ name }) => name === view);
+export const has = ({ methods }: Contract, view: string) =>
+  methods.some(({ name }) => name === view);
 
 /** The id that a proposal of `action` has in that term, or else under the present officers. */
 export async function proposalId(contract: Contract, action: object, term?: number): Promise<Hex> {

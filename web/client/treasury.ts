@@ -315,16 +315,16 @@ export class Treasury {
   }
 
   /** Every dividend, oldest first. */
-  dividends(): Promise<Payment[]> {
-    return all(this.fund, "dividends");
+  dividends(level?: Level): Promise<Payment[]> {
+    return all(this.fund, "dividends", {}, level);
   }
 
   /** Every payment of any kind, in the order of their ids. */
-  async payments(): Promise<Payment[]> {
+  async payments(level?: Level): Promise<Payment[]> {
     const found: Payment[] = [];
     for (;;) {
       const after = found.at(-1)?.order.id ?? null;
-      const page = await this.fund.view<[Payment][]>("payments", { after });
+      const page = await this.fund.view<[Payment][]>("payments", { after }, level);
       if (page.length === 0) return found;
       found.push(...page.map(([payment]) => payment));
     }

@@ -116,7 +116,8 @@ export async function signAndSend(
 ): Promise<void> {
   const chain = chainId(await node.genesis());
   // A node's denial would leave the outcome in doubt.
-  if (action.type !== "keys" && (await isFrozen(from))) throw new Error("your account is frozen");
+  if (action.type !== "keys" && (await isFrozen(from)))
+    throw new Error("nothing was sent, because your account was frozen when you pressed");
   const key = given.key ?? (await signingKeyOf(from));
   if (!key) throw new Error("the key is no longer open");
   const transaction = await node.sign(

@@ -7,6 +7,7 @@ import { launch } from "./browser.ts";
 import { Devnet, until } from "./devnet.ts";
 import { claim, phone, site } from "./phone.ts";
 import { SmallCoop } from "./small-coop.ts";
+import { omits } from "./words.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
@@ -113,10 +114,11 @@ test("stopping another device freezes the account until both agree", async (t) =
   await own.see("Your account is frozen");
   await own.open("pay", other.address, "1", "tea");
   await own.press(/^Pay$/);
-  await own.see(/Your account is frozen\.|may have been paid/);
+  await own.see(/was frozen when you pressed|may have been paid/);
   await own.miss("may have been paid");
   await send({ type: "end_dispute" });
   assert.deepEqual((await own.keys()).frozen_by, [key]);
   await own.press("End the dispute");
   await until(async () => (await own.keys()).frozen_by?.length === 0);
+  await omits(own, /is frozen/);
 });

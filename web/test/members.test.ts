@@ -66,7 +66,7 @@ for (const [member, hasPrf] of [
 
     await device.page.getByRole("link", { name: "Vote", exact: true }).click();
     await device.page.getByLabel("yes").check();
-    await device.see("The cooperative pays the fee.");
+    await device.see("The cooperative pays the fee while");
     await device.press("Sign and vote");
     await device.see(/Your vote for .* is final/);
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
 import { launch, visit } from "./browser.ts";
 import { Devnet, until } from "./devnet.ts";
-import { SmallCoop, signedBy } from "./small-coop.ts";
+import { file, SmallCoop, signedBy } from "./small-coop.ts";
 import { omits, says } from "./words.ts";
 
 // In blocks this small, a payout to these members takes two minutes on any machine.
@@ -26,6 +26,11 @@ const callOf = (sender: string, status: string) =>
 const withdrawal = async (amount: string) =>
   (await coop.run("withdraw", bob.address, amount, "--id", amount, "--key", clerk)).proposal ?? "";
 const [small, large] = [await withdrawal("50"), await withdrawal("500")];
+const twin = await coop.run("withdraw", bob.address, "1", "--id", "Q1", "--key", clerk);
+const sheet = await file(net, ["member,amount", "m2,1", "m3,2"]);
+const list = async (id: string) =>
+  (await coop.run("pay", sheet, "--rows", "2", "--total", "3", "--id", id)).proposal ?? "";
+const [refund, refunds] = [await list("refund"), await list("refunds")];
 const { proposal = "" } = await coop.run("dividend", "900", "--id", "q1");
 await coop.run("approve", proposal, "--wait", "none", ...asBob);
 const payout = await callOf(bob.address, "running");
@@ -77,4 +82,19 @@ test("a payment for which the payout leaves no money is not promised", async (t)
   const tab = await lastAnswer(t, large);
   await says(tab, /too little beside the payments that are under way/);
   await omits(tab, /carry this out/);
+});
+
+test("an id that looks like that of the running payout is refused, at any approval", async (t) => {
+  const tab = await visit(t, browser, net.api);
+  await tab.open("proposal", coop.fund, twin.proposal ?? "");
+  await tab.useKey(await net.key());
+  await says(tab, /its id looks like “q1”, which is approved already/);
+  assert.ok(await tab.page.getByRole("button", { name: "Sign and approve" }).isDisabled());
+});
+
+test("a list is said to repeat a like one whose last approval waits", async (t) => {
+  await coop.run("approve", refund, "--wait", "none", ...asBob);
+  const tab = await visit(t, browser, net.api);
+  await tab.open("proposal", coop.fund, refunds);
+  await says(tab, /the list “refund” has the same count and totals, and is being paid/);
 });

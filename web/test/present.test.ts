@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { Key, memberAddress, Treasury } from "../client/index.ts";
 import { launch, visit } from "./browser.ts";
-import { Devnet, until } from "./devnet.ts";
+import { crowd, Devnet, until } from "./devnet.ts";
 import { claim, phone, site } from "./phone.ts";
 import { file, SmallCoop, signedBy } from "./small-coop.ts";
 import { card, omits, says } from "./words.ts";
@@ -77,4 +77,39 @@ test("the producers' page calls nobody healthy once its node does not answer", a
     await says(tab, /^unknown$/, card("Health"));
     await omits(tab, /healthy|A restart is safe/);
   });
+});
+
+test("a producer is called silent only once it has had two turns", async (t) => {
+  const [tab, terms] = [await visit(t, browser, net.api), await net.client.chain()];
+  const newcomer = { name: "newcomer", key: Key.generate().address };
+  const joinAt = async (first_height: number) => {
+    const changes = [{ proposal: "", epoch: 1, change: { add_producer: newcomer }, first_height }];
+    const json = { ...terms, changes, producers: [...terms.producers, { id: 1, ...newcomer }] };
+    await tab.page.route(/\/v1\/chain(\?|$)/, (route) => route.fulfill({ json }));
+  };
+  // The blocks that the page has are all older.
+  await joinAt(1_000_000);
+  await tab.open("chain");
+  await tab.see("newcomer");
+  await omits(tab, /silent/);
+  await joinAt(1);
+  await tab.see("silent");
+});
+
+test("one who joined after a dividend was proposed is told of its record date", async (t) => {
+  const members = crowd(2);
+  const coop = new SmallCoop(net, await net.createTreasury(members.slice(0, 1)));
+  const clerk = await net.clerkOf(coop.fund);
+  const { proposal = "" } = await coop.run("dividend", "60", "--id", "fall", "--key", clerk);
+  await coop.run(
+    "import",
+    await file(net, ["member,address,shares", ...members.map(String)]),
+    "--yes",
+  );
+  await coop.run("approve", proposal);
+  const tab = await visit(t, browser, net.api);
+  await tab.open("dividend", coop.fund, "fall");
+  await tab.page.getByLabel("Id or address").fill("m1");
+  await tab.press("Look up");
+  await tab.see("Not a member on its record date, when this dividend was proposed");
 });

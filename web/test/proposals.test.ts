@@ -78,7 +78,7 @@ test("a ballot's proposal says that it was carried out", async (t) => {
   await says(tab, /This has been carried out/);
 });
 
-test("an abandoned import is not called carried out", async (t) => {
+test("an abandoned import is called neither carried out nor revoked", async (t) => {
   const all = crowd(10_200);
   const own = await annsOwn(all.slice(0, 3));
   const found = (await Treasury.open(net.client, own.fund)) ?? assert.fail();
@@ -88,12 +88,14 @@ test("an abandoned import is not called carried out", async (t) => {
   const [pending] = await board.proposals();
   await net.send(await board.approval(pending ?? assert.fail(), ann.address));
   assert.ok(await board.unfinishedImport());
-  await own.run("import", await sheetOf([...all.slice(0, 3), ["new", bob.address, 1]]), "--yes");
+  const other = await sheetOf([...all.slice(0, 3), ["new", bob.address, 1]]);
+  const tab = await asAnn(t, await propose(own, "import", other, "--yes"));
+  await tab.see("This replaces an import");
+  await own.run("import", other, "--yes");
   assert.equal(Number((await found.summary()).members), 4);
-  const tab = await visit(t, browser, net.api);
   await tab.open(...route);
-  await tab.see("Proposals");
-  await omits(tab, /This has been carried out/);
+  await tab.see("replaced it by another before it was wholly loaded");
+  await omits(tab, /carried out|revoked/);
 });
 
 test("a recovery that is half done is not called carried out", async (t) => {
@@ -134,6 +136,31 @@ test("a phone shows what is withheld of a list's row", async (t) => {
   const tab = await asAnn(t, await propose(coop, "pay", list, "--id", "fuel", ...totals), PHONE);
   await tab.see("16.83");
   await says(tab, /3\.17/);
+});
+
+test("a phone cuts no amount of a wide row, and breaks no id", async (t) => {
+  const id = "NORTHERN0DISTRICT00017";
+  const own = await annsOwn([[id, Key.generate().address, 1]]);
+  const list = await file(net, [
+    "member,amount,withheld,retained",
+    `${id},612345.67,112345.01,100000.58`,
+  ]);
+  const totals = [
+    "--rows",
+    "1",
+    "--total",
+    "612345.67",
+    "--total-withheld",
+    "112345.01",
+    "--total-retained",
+    "100000.58",
+  ];
+  const tab = await asAnn(t, await propose(own, "pay", list, "--id", "milk", ...totals), PHONE);
+  const rows = tab.page.locator(card("Rows"));
+  const paid = (await rows.getByText(/400.000\.08/).boundingBox()) ?? assert.fail();
+  const room = (await rows.boundingBox()) ?? assert.fail();
+  assert.ok(paid.x + paid.width <= room.x + room.width);
+  assert.equal(await rows.getByText(id).evaluate((it) => it.getClientRects().length), 1);
 });
 
 test("a proposed ballot says that votes go by shares", async (t) => {
@@ -196,4 +223,54 @@ test("an officer whose seat is a member's account approves with its key", async 
   await tab.useKey(key);
   await tab.press("Sign and approve");
   await tab.see("This has been carried out.");
+});
+
+test("an invitation says that earlier links stop working", async (t) => {
+  await coop.run("invite", "ada", "--url", "https://coop.example", ...asBob);
+  const all = await new Board(net.client, treasury).proposals();
+  const motion = all.find((it) => it.part === "accounts" && it.action.order.type === "invite");
+  const tab = await asAnn(t, ["proposal", coop.fund, motion?.id ?? ""]);
+  await tab.see("Every earlier link to these accounts stops working");
+});
+
+test("a new board's page says who joins and who leaves", async (t) => {
+  const { proposal = "" } = await coop.run(
+    "officers",
+    bob.address,
+    clerk.address,
+    "--threshold",
+    "2",
+    ...asBob,
+  );
+  const tab = await asAnn(t, ["proposal", coop.fund, proposal]);
+  await tab.see(`Joins the board: ${clerk.address}`);
+  await tab.see(`Leaves the board: ${ann.address}`);
+  await tab.miss(`the board: ${bob.address}`);
+});
+
+test("a dividend's page has the totals of its rows, and a list marks a leaver", async (t) => {
+  const members = crowd(3).map(([id, address]): [string, string, number] => [id, address, 1]);
+  const own = await annsOwn(members);
+  const terms = ["--round-to", "1", "--withhold", "10", "--id", "thirds"];
+  const tab = await asAnn(t, await propose(own, "dividend", "100", ...terms));
+  await tab.see("Paid: 90.00 coins. Withheld: 9.00 coins. Remainder: 1.00 coins.");
+  await own.run("import", await sheetOf(members.slice(1)), "--yes");
+  const leaver = members[0]?.[1] ?? "";
+  const list = await file(net, ["member,amount", `${leaver},5`, "m1,6"]);
+  await tab.open(
+    ...(await propose(own, "pay", list, "--rows", "2", "--total", "11", "--id", "last")),
+  );
+  const row = tab.page.getByRole("row").filter({ hasText: "has left" });
+  assert.match(await row.innerText(), /m0.*5\.00/s);
+  assert.equal(await row.getByRole("link").getAttribute("title"), leaver);
+});
+
+test("a result says how many took part, and that nothing was decided", async (t) => {
+  const own = await SmallCoop.create(net, ["gil", "hal"]);
+  await own.run("ballot open", "--id", "roof", "Mend it?");
+  for (const step of ["close", "tally"]) await own.run(`ballot ${step}`, "--id", "roof");
+  const tab = await visit(t, browser, net.api);
+  await tab.open("ballot", own.fund, "roof");
+  await tab.see("0 of 2 members took part");
+  await tab.see("Nothing is decided");
 });

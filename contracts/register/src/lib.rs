@@ -46,6 +46,10 @@ const LOADED: Map<u32, (u64, Digest)> = Map::new(b'c');
 const PUBLISHED: Map<(Digest, u32), Vec<u8>> = Map::new(b'u');
 /// The proposals whose action was taken, and has not been proposed since. One that recurs keeps its id.
 const TAKEN: Map<ProposalId, ()> = Map::new(b'P');
+/// How often a proposal's action was taken before it was last proposed.
+const TAKEN_BEFORE: Map<ProposalId, u32> = Map::new(b'E');
+/// The proposals of the imports that another has replaced half way.
+const REPLACED: Map<ProposalId, ()> = Map::new(b'R');
 
 #[contract]
 mod methods {
@@ -101,7 +105,7 @@ mod methods {
         if is_done(&action) {
             return Decision::AlreadyDone(REGISTER.summary());
         }
-        TAKEN.insert(&APPROVALS.bypass(&action, basis), &());
+        note_taken(&APPROVALS.bypass(&action, basis));
         Decision::Done(daily::enter(action, context().caller))
     }
 
@@ -285,6 +289,18 @@ mod methods {
         TAKEN.contains(&proposal)
     }
 
+    /// How often the same action was taken before it was last proposed. Earlier releases did not count.
+    #[view]
+    fn times_taken_before(proposal: ProposalId) -> u32 {
+        TAKEN_BEFORE.get(&proposal).unwrap_or(0)
+    }
+
+    /// Whether it is an import that another replaced half way, unless that was under an earlier release.
+    #[view]
+    fn was_replaced(proposal: ProposalId) -> bool {
+        REPLACED.contains(&proposal)
+    }
+
     #[view]
     fn fate(proposal: ProposalId) -> Fate {
         APPROVALS.fate(proposal, TAKEN.contains(&proposal))
@@ -380,13 +396,26 @@ fn decide(action: RegisterAction, basis: Option<Basis>, stands: Option<bool>) ->
         return Decision::AlreadyDone(REGISTER.summary());
     }
     let decision = APPROVALS.decide(action, basis, stands, |action, mandate| {
-        TAKEN.insert(&mandate.proposal, &());
+        note_taken(&mandate.proposal);
         take(action)
     });
     if let Decision::Pending { proposal, .. } = &decision {
-        TAKEN.remove(proposal);
+        note_proposed(proposal);
     }
     decision
+}
+
+/// An action that recurs keeps its id, whose fate is from now on that of the new proposal.
+fn note_proposed(id: &ProposalId) {
+    if TAKEN.contains(id) {
+        TAKEN.remove(id);
+        TAKEN_BEFORE.insert(id, &TAKEN_BEFORE.get(id).unwrap_or(0).saturating_add(1));
+    }
+}
+
+fn note_taken(id: &ProposalId) {
+    note_proposed(id);
+    TAKEN.insert(id, &());
 }
 
 /// An import that another replaces is not done. Its proposal's id depends on the term in which it began.
@@ -396,6 +425,7 @@ fn abandon(&Import { revision, root, chunks, .. }: &Import) {
         let id = proposal_id(context().contract, term, &action);
         if TAKEN.contains(&id) {
             TAKEN.remove(&id);
+            REPLACED.insert(&id, &());
             APPROVALS.abandon(&id);
         }
     }

@@ -132,7 +132,7 @@ pub struct OpenMotion {
 pub enum MotionFate {
     /// Some officers approve it, but not enough.
     Pending,
-    /// It has been carried out.
+    /// Its order has been carried out.
     Done,
     /// Nobody approves it any longer.
     Revoked,
@@ -150,6 +150,9 @@ pub struct MotionSearch {
     pub height: Height,
     /// What has become of it. Null if the search has not ended.
     pub fate: Option<MotionFate>,
+    /// Set if it is `done` only because another motion has carried out the same order.
+    #[serde(default)]
+    pub by_another: bool,
     /// The `from` with which the search then goes on.
     #[schema(value_type = Option<schema::Hex>)]
     pub next: Option<Hash>,

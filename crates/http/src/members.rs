@@ -129,15 +129,17 @@ pub(super) async fn motion(
     Query(FromMotion { from }): Query<FromMotion>,
 ) -> Reply {
     api.read(move |_, snapshot| {
-        let (fate, next) = match snapshot.tip(at).state.fate(address, id, from)? {
+        let found = snapshot.tip(at).state.fate(address, id, from)?;
+        let (fate, next) = match found {
             Fate::Pending => (Some(MotionFate::Pending), None),
-            Fate::Done => (Some(MotionFate::Done), None),
+            Fate::Done | Fate::DoneByAnother => (Some(MotionFate::Done), None),
             Fate::Revoked => (Some(MotionFate::Revoked), None),
             Fate::Lapsed => (Some(MotionFate::Lapsed), None),
             Fate::Unknown => (Some(MotionFate::Unknown), None),
             Fate::Later(from) => (None, Some(from)),
         };
-        Ok(json(&MotionSearch { height: snapshot.height(at), fate, next }))
+        let by_another = found == Fate::DoneByAnother;
+        Ok(json(&MotionSearch { height: snapshot.height(at), fate, by_another, next }))
     })
     .await
 }

@@ -14,8 +14,9 @@ import {
 } from "../../client/index.ts";
 import { keysOf } from "../actors.ts";
 import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
-import { Coins, Loaded, Notice, Text, TransactionLink } from "../parts/basics.tsx";
+import { Loaded, Notice, Text, TransactionLink } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
+import { Fee } from "../parts/fee.tsx";
 import { Place, Progress } from "../parts/progress.tsx";
 import { type Attempt, signAndSend } from "../sent.ts";
 import { ChangedEffect, type Effects } from "./effects.tsx";
@@ -124,7 +125,13 @@ export function Answer({ board, proposal, officer, subject, effects, busy }: Pro
   };
   const ready = useLoad(
     load,
-    [officer, proposal.approvers.join(), proposal.part === "accounts" ? proposal.obstacle : null],
+    [
+      officer,
+      proposal.approvers.join(),
+      proposal.part === "accounts" ? proposal.obstacle : null,
+      highestUnitPrice(terms),
+      terms.params.unit_price,
+    ],
     SLOW,
   );
   const [limit, isMember] = [maxPrice(terms), memberNumber(officer) !== null];
@@ -203,11 +210,7 @@ export function Answer({ board, proposal, officer, subject, effects, busy }: Pro
             Sign and approve
           </Deliberate>
           {proposal.approvers.length === 0 && revoke}
-          {fee && (
-            <span class="soft">
-              Fee: at most <Coins amount={fee} />
-            </span>
-          )}
+          {fee && <Fee amount={fee} />}
         </div>
       </>
     );

@@ -2,19 +2,28 @@
 
 import { useRef, useState } from "preact/hooks";
 import type { Proposal } from "../../client/board.ts";
+import { timesDoneBefore } from "../../client/fates.ts";
 import { type Board, costOf, memberAddress } from "../../client/index.ts";
 import { stopwatch } from "../../client/stopwatch.ts";
-import { CURRENCY, coins, count, period } from "../format.ts";
+import { CURRENCY, coins, count, counted, moment, period } from "../format.ts";
 import { confirmed, type Loading, SLOW, useChain, useLoad } from "../node.ts";
-import { Fact, Loaded, Notice } from "../parts/basics.tsx";
+import { Fact, Loaded, Notice, Text } from "../parts/basics.tsx";
 
 /** An effect can take thousands of requests. One that took longer is read again only for an approval. */
 const QUICK_MS = 1_000;
 
-/** False if the proposal's own words say it all. */
-type Effect = { name: string; text: string } | false;
+interface Effect {
+  name: string;
+  text: string;
+  isWarning?: boolean;
+}
 
-async function effectOf(board: Board, proposal: Proposal, decimals: number): Promise<Effect> {
+/** The figure that matters most. It is false if the proposal's own words have that. */
+async function figureOf(
+  board: Board,
+  proposal: Proposal,
+  decimals: number,
+): Promise<Effect | false> {
   const total = (amount: bigint | string) => ({
     name: "In all",
     text: `${coins(amount, decimals)} ${CURRENCY}`,
@@ -61,53 +70,100 @@ async function effectOf(board: Board, proposal: Proposal, decimals: number): Pro
   return total(sum);
 }
 
-export interface Effects extends Loading<{ effect: Effect }> {
-  /** Reads it again, and says whether it is still what the officer has been shown. */
+/** What the proposal would do a second time, or undo. */
+async function warningOf(board: Board, proposal: Proposal): Promise<Effect | false> {
+  const warning = (name: string, text: string) => ({ name, text, isWarning: true });
+  const like = await board.likeList(proposal);
+  if (like) {
+    const state = like.isPaid ? "was paid" : "is being paid";
+    return warning(
+      "This pays AGAIN",
+      `the list “${like.id}” has the same count and totals, and ${state}`,
+    );
+  }
+  if (proposal.part !== "register") return false;
+  if ("Import" in proposal.action && (await board.unfinishedImport()))
+    return warning("This replaces an import", "the one that is approved will not be finished");
+  const times = await timesDoneBefore(board, proposal.id);
+  const before = `the very same terms have been carried out ${counted(times, "time")} before`;
+  return times > 0 && warning("This is done AGAIN", before);
+}
+
+async function effectsOf(board: Board, proposal: Proposal, decimals: number): Promise<Effect[]> {
+  // A proposal that is revoked and made again keeps its id, but gets a new record date.
+  const [record, ...others] = await Promise.all([
+    board.recordDate(proposal),
+    figureOf(board, proposal, decimals),
+    warningOf(board, proposal),
+  ]);
+  const date = !!record && {
+    name: "Record date",
+    text: `${moment(record.time_ms)}, when ${count(record.members)} members had ${count(record.total_shares)} shares`,
+  };
+  return [date, ...others].filter((it) => it !== false);
+}
+
+const inQuotes = ({ name, text }: Effect) => `“${name}: ${text}”`;
+const without = (all: Effect[], others: Effect[]) =>
+  all.filter((it) => !others.some((other) => inQuotes(other) === inQuotes(it)));
+
+export interface Effects extends Loading<{ all: Effect[] }> {
+  /** Reads them again, and says whether they are still what the officer has been shown. */
   isAsShown: () => Promise<boolean>;
-  /** What that has last found changed. */
-  change: [Effect, Effect] | null;
+  /** What that has last found changed: what has gone, and what has come. */
+  change: [Effect[], Effect[]] | null;
 }
 
 export function useEffects(board: Board, proposal: Proposal): Effects {
   const { decimals } = useChain().genesis.params;
   const load = async () => {
     const tookMs = stopwatch();
-    const effect = await effectOf(board, proposal, decimals);
-    return { effect, isQuick: tookMs() < QUICK_MS };
+    const all = await effectsOf(board, proposal, decimals);
+    return { all, isQuick: tookMs() < QUICK_MS };
   };
   const { reload, ...loading } = useLoad(load, [proposal.id], (it) => (it.isQuick ? SLOW() : null));
   // A figure that changes by itself is easily missed, so the first one counts until a change is pointed out.
-  const shown = useRef<Effect>(false);
-  shown.current ||= loading.value?.effect ?? false;
+  const shown = useRef<Effect[] | undefined>(undefined);
+  shown.current ??= loading.value?.all;
   const [change, setChange] = useState<Effects["change"]>(null);
   const isAsShown = async () => {
-    const before = shown.current;
-    if (!before) return true;
-    const { effect } = await load();
-    if (JSON.stringify(before) === JSON.stringify(effect)) return true;
-    shown.current = effect;
-    setChange([before, effect]);
+    const [before, { all }] = [shown.current ?? [], await load()];
+    const [gone, come] = [without(before, all), without(all, before)];
+    if (gone.length + come.length === 0) return true;
+    shown.current = all;
+    setChange([gone, come]);
     reload();
     return false;
   };
   return { ...loading, isAsShown, change };
 }
 
-export function EffectFact({ effects }: { effects: Effects }) {
-  return (
-    <Loaded from={effects}>
-      {({ effect }) => effect && <Fact name={effect.name}>{effect.text}</Fact>}
-    </Loaded>
+export function EffectFacts({ effects }: { effects: Effects }) {
+  const fact = ({ name, text }: Effect) => (
+    <Fact key={name} name={name}>
+      {text}
+    </Fact>
   );
+  return <Loaded from={effects}>{({ all }) => all.filter((it) => !it.isWarning).map(fact)}</Loaded>;
+}
+
+export function EffectWarning({ effects }: { effects: Effects }) {
+  const warning = effects.value?.all.find((it) => it.isWarning);
+  return warning ? (
+    <Notice tone="warn">
+      <strong>{warning.name}:</strong> <Text>{warning.text}</Text>.
+    </Notice>
+  ) : null;
 }
 
 export function ChangedEffect({ effects: { change } }: { effects: Effects }) {
   if (!change) return null;
-  const [before, now] = change.map((it) => (it ? `“${it.name}: ${it.text}”` : "nothing on this"));
+  const [before, now] = change.map((it) => it.map(inQuotes).join(" and ") || "nothing on this");
   return (
     <Notice tone="warn">
-      What this would do has changed since the page was opened. It said {before}, and now says {now}
-      . You have to approve the new figure with a press of its own.
+      What this would do has changed since the page was opened.{" "}
+      <Text>{`It said ${before}, and now says ${now}.`}</Text> You have to approve that with a press
+      of its own.
     </Notice>
   );
 }

@@ -72,7 +72,7 @@ export function RestOfImport({
     <Card title="An import is approved, and not yet loaded">
       <p>
         {count(unfinished.loaded)} of its {count(unfinished.chunks)} parts are in the register.
-        Nothing can be paid or voted on by the register until all are.
+        Until all are, no dividend, grant, list or ballot can be proposed.
       </p>
       {busy ? (
         <Notice tone="warn">Loading it. Keep this tab open.</Notice>

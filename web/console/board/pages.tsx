@@ -3,11 +3,11 @@
 import type { ComponentChildren as Children } from "preact";
 import { useEffect, useMemo } from "preact/hooks";
 import type { Proposal } from "../../client/board.ts";
-import { type Fate, fateOf, runningProposals } from "../../client/fates.ts";
+import { type Fate, fateOf, runningProposals, timesDoneBefore } from "../../client/fates.ts";
 import { type Address, Board, listOf, type Treasury } from "../../client/index.ts";
 import { useKey } from "../device.ts";
-import { count, moment } from "../format.ts";
-import { node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
+import { counted } from "../format.ts";
+import { node, SLOW, useChain, useLoad } from "../node.ts";
 import { TreasuryLink } from "../pages/treasury.tsx";
 import { AccountLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
@@ -17,11 +17,18 @@ import { routes } from "../routes.ts";
 import { isMoving, isOver, useAttempts } from "../sent.ts";
 import { Answer, isOutdated, Outcome } from "./answer.tsx";
 import { Consequences } from "./consequences.tsx";
-import { EffectFact, type Effects, useEffects } from "./effects.tsx";
+import { EffectFacts, type Effects, EffectWarning, useEffects } from "./effects.tsx";
 import { RestOfImport } from "./loading.tsx";
 import { useOfficer } from "./officer.ts";
 import { RestOfRecovery } from "./recovery.tsx";
-import { AccountRows, CandidateRows, ChangedRows, PaymentRows, ReturnedRows } from "./rows.tsx";
+import {
+  AccountRows,
+  CandidateRows,
+  ChangedRows,
+  PaymentRows,
+  ReturnedRows,
+  Seats,
+} from "./rows.tsx";
 import { inWords } from "./words.ts";
 
 function useBoard(treasury: Treasury) {
@@ -88,17 +95,21 @@ function Details({
   effects: Effects;
 }) {
   const order = proposal.part === "fund" ? proposal.action.order : null;
-  const { value } = useLoad(
-    () => Promise.all([order && board.title(order), board.recordDate(proposal)]),
-    [proposal.id],
-    SLOW,
-  );
-  const [[title, record], list] = [value ?? [], order && listOf(order)];
+  const title = useLoad(async () => order && board.title(order), [proposal.id], SLOW).value;
+  const isInvitation = proposal.part === "accounts" && proposal.action.order.type === "invite";
+  const [list, { genesis, terms }] = [order && listOf(order), useChain()];
   return (
     <>
       <p>
-        <Text>{inWords(proposal, useChain().genesis.params.decimals)}</Text>
+        <Text>{inWords(proposal, genesis.params.decimals)}</Text>
       </p>
+      {isInvitation && terms.rules >= 5 && (
+        <p>Every earlier link to these accounts stops working.</p>
+      )}
+      {"SetOfficers" in proposal.action && (
+        <Seats board={board} next={proposal.action.SetOfficers.addresses} />
+      )}
+      <EffectWarning effects={effects} />
       {proposal.part === "accounts" && <AccountRows board={board} motion={proposal.action} />}
       <dl>
         {title && (
@@ -106,18 +117,12 @@ function Details({
             <Text>{title}</Text>
           </Fact>
         )}
-        {record && (
-          <Fact name="Record date">
-            {moment(record.time_ms)}, when {count(record.members)} members had{" "}
-            {count(record.total_shares)} shares
-          </Fact>
-        )}
         {list && (
           <Fact name="The list's hash">
             <span class="mono">{list.root}</span>
           </Fact>
         )}
-        <EffectFact effects={effects} />
+        <EffectFacts effects={effects} />
         <Fact name="Approvals">
           {proposal.approvers.length} of {threshold}
           {proposal.approvers.map((approver) => (
@@ -132,14 +137,21 @@ function Details({
 }
 
 function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
-  const record = useLoad(() => board.recordDate(proposal), [proposal.id], SETTLED).value;
+  const record = useLoad(() => board.recordDate(proposal), [proposal.id], SLOW).value;
   const kind = proposal.part === "fund" && proposal.action.order.kind;
   if (typeof kind === "object" && "Returns" in kind)
     return <ReturnedRows board={board} hash={kind.Returns.hash} />;
   const slate = "OpenWith" in proposal.action && proposal.action.OpenWith.rules.slate;
   if (slate) return <CandidateRows board={board} slate={slate} />;
   if (proposal.part === "fund" && record) {
-    return <PaymentRows board={board} order={proposal.action.order} members={record.members} />;
+    return (
+      <PaymentRows
+        key={record.time_ms}
+        board={board}
+        order={proposal.action.order}
+        members={record.members}
+      />
+    );
   }
   if ("Amend" in proposal.action)
     return <Consequences board={board} changes={proposal.action.Amend} />;
@@ -150,27 +162,43 @@ function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
 
 const FATES: Record<Fate, string> = {
   done: "This has been carried out",
+  "done by another":
+    "This proposal never had enough approvals. Another with the same terms has been carried out since",
   unfinished: "The board has approved this. An officer has yet to finish it",
+  replaced:
+    "The board approved this import, and replaced it by another before it was wholly loaded",
   revoked: "No such proposal is pending. It was revoked, and was not carried out",
+  "given up":
+    "No such proposal is pending. It was revoked, or was an import that another replaced before rules 6",
   lapsed: "No such proposal is pending. It has lapsed, and was not carried out",
   pending: "This has just been proposed",
   unknown: "No such proposal is pending, and the chain has no record of what became of it",
 };
 
-/** What became of a proposal that is not pending. */
+/** What became of a proposal that is not pending, and of earlier ones with its id. */
 function Gone({ board, id }: { board: Board; id: string }) {
   const load = async () =>
-    [await fateOf(node, board, id, "final"), await fateOf(node, board, id, "confirmed")] as const;
+    [
+      await fateOf(node, board, id, "final"),
+      await fateOf(node, board, id, "confirmed"),
+      await timesDoneBefore(board, id),
+    ] as const;
   return (
     <Loaded from={useLoad(load, [id], SLOW)}>
-      {([final, fate]) => (
+      {([final, fate, times]) => (
         <>
+          {times > 0 && (
+            <Notice tone="good">
+              These terms were carried out {counted(times, "time")}, and were then proposed again.
+            </Notice>
+          )}
           <Notice tone={fate === "done" ? "good" : "plain"}>
+            {times > 0 && "The latest proposal: "}
             {FATES[fate]}
             {final === fate ? "." : ", which is not final yet."}
           </Notice>
           <p class="soft">
-            Proposals with the very same terms share this page, which tells of the latest.
+            Terms that are proposed again can keep their id, so this is about their latest proposal.
           </p>
         </>
       )}

@@ -11,6 +11,7 @@ import {
   type PaymentOrder,
   type Row,
   type Slate,
+  termsOf,
 } from "../../client/index.ts";
 import { count } from "../format.ts";
 import { SETTLED, useLoad } from "../node.ts";
@@ -22,24 +23,99 @@ import { change } from "./words.ts";
 
 const ROWS_PER_PAGE = 25;
 
-export function PaymentRows({
-  board,
-  order,
-  members,
-}: {
+const ROWS_PER_VIEW = 500;
+/** Adding up more rows than these waits for a press. */
+const ROWS_ADDED_UNASKED = 5_000;
+
+interface PaymentProps {
   board: Board;
   order: PaymentOrder;
   members: string;
-}) {
+}
+
+/** Each row is rounded, so only all of them give the totals. */
+function DividendTotals({ board, order, members }: PaymentProps) {
+  const [isAsked, ask] = useState(Number(members) <= ROWS_ADDED_UNASKED);
+  const load = async () => {
+    let [paid, withheld, from] = [0n, 0n, null as Address | null];
+    for (let hasMore = isAsked; hasMore; hasMore = from !== null) {
+      const { items, next } = await board.rows(order, from, ROWS_PER_VIEW);
+      for (const row of items)
+        [paid, withheld] = [paid + BigInt(row.amount), withheld + BigInt(row.withheld)];
+      from = next;
+    }
+    return { paid, withheld };
+  };
+  const totals = useLoad(load, [Number(isAsked)], SETTLED);
+  if (!isAsked) {
+    return (
+      <div class="actions">
+        <button type="button" onClick={() => ask(true)}>
+          Add up the rows
+        </button>
+      </div>
+    );
+  }
+  return (
+    <Loaded from={totals}>
+      {({ paid, withheld }) => (
+        <p>
+          Paid: <Coins amount={paid} />. Withheld: <Coins amount={withheld} />. Remainder:{" "}
+          <Coins amount={BigInt(order.amount) - paid - withheld} />.
+        </p>
+      )}
+    </Loaded>
+  );
+}
+
+/** Who would join and leave the board. */
+export function Seats({ board, next }: { board: Board; next: Address[] }) {
+  const line = (verb: string, these: Address[], others: Address[]) =>
+    these
+      .filter((it) => !others.includes(it))
+      .map((it) => (
+        <p key={it}>
+          {verb} the board: <AccountLink address={it} whole />
+        </p>
+      ));
+  return (
+    <Loaded from={useLoad(() => board.officers(), [], SETTLED)}>
+      {({ addresses }) => [...line("Joins", next, addresses), ...line("Leaves", addresses, next)]}
+    </Loaded>
+  );
+}
+
+export function PaymentRows({ board, order, members }: PaymentProps) {
   // Where each page so far begins.
   const [starts, setStarts] = useState<(Address | null)[]>([null]);
   const from = starts.at(-1) ?? null;
-  const rows = useLoad(() => board.rows(order, from, ROWS_PER_PAGE), [from], SETTLED);
+  const list = listOf(order);
+  const load = async () => {
+    const { items, next } = await board.rows(order, from, ROWS_PER_PAGE);
+    // Only a list can pay both a leaver and the member who has their id now.
+    const withState = async (row: Row) => {
+      const now = list && (await board.treasury.identity({ Address: row.member.address }));
+      return { ...row, hasLeft: !!now && !now.member };
+    };
+    return { items: await Promise.all(items.map(withState)), next };
+  };
+  const rows = useLoad(load, [from], SETTLED);
   const turn = (page: number) =>
     setStarts([...starts, rows.value?.next ?? null].slice(0, page + 1));
-  const list = listOf(order);
-  const columns: Column<Row>[] = [
-    { name: "Member", cell: ({ member }) => <Text>{member.id}</Text> },
+  const columns: Column<Row & { hasLeft: boolean }>[] = [
+    {
+      name: "Member",
+      cell: ({ member, hasLeft }) => (
+        <>
+          <Text>{member.id}</Text> {hasLeft && <Badge tone="warn">has left</Badge>}
+        </>
+      ),
+    },
+    {
+      name: "Address",
+      kind: "extra",
+      cell: ({ member }) => <AccountLink address={member.address} />,
+    },
     list
       ? { name: "Note", cell: ({ note }) => <Text>{note}</Text> }
       : { name: "Shares", kind: "number", cell: ({ member }) => count(member.shares) },
@@ -47,6 +123,7 @@ export function PaymentRows({
   ];
   return (
     <Card title="Rows" aside="in the order of addresses">
+      {termsOf(order) && <DividendTotals {...{ board, order, members }} />}
       <Pager
         page={starts.length - 1}
         size={ROWS_PER_PAGE}

@@ -155,7 +155,11 @@ function Producers({ blocks }: { blocks: BlockActivity[] }) {
   const { length } = terms.producers;
   // Leaders take turns, so in two full turns everyone who is up makes a block.
   const turns = moving ? blocks.slice(-2 * length) : [];
-  const judged = turns.length === 2 * length;
+  // Those turns must all have been taken by today's producers.
+  const since = Math.max(
+    ...terms.changes.map((it) => ("add_producer" in it.change && it.first_height) || 0),
+  );
+  const judged = turns.length === 2 * length && (turns[0]?.height ?? 0) >= since;
   return (
     <Card title="Producers" aside={`${terms.final_quorum} of ${length} make a block final`}>
       <ul class="producers">

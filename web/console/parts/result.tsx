@@ -1,7 +1,7 @@
 // What a ballot decided, and the votes for each choice.
 
 import type { DetailedBallot } from "../../client/index.ts";
-import { counted, percent, share } from "../format.ts";
+import { count, counted, percent, share } from "../format.ts";
 import { Bar, Card, Notice } from "./basics.tsx";
 import { Choice } from "./choices.tsx";
 import { quorum } from "./rules.ts";
@@ -15,6 +15,7 @@ export function Result({ ballot }: { ballot: DetailedBallot }) {
   const electorate = BigInt(rules.by_shares ? ballot.total_shares : ballot.members);
   const turnout = BigInt(result.turnout[unit]);
   const cast = turnout - BigInt(result.abstained[unit]);
+  const open = rules.seats - result.chosen.length;
   const lines = [...weights.entries()];
   if (rules.slate) lines.sort(([, one], [, other]) => Number(other - one));
   const line = ([index, weight]: [number, bigint]) => (
@@ -47,9 +48,22 @@ export function Result({ ballot }: { ballot: DetailedBallot }) {
           Tied, and so not chosen: <Choice ballot={ballot} marks={result.tied} />
         </Notice>
       )}
+      {result.has_quorum && open > 0 && (
+        <Notice tone="warn">
+          {result.chosen.length === 0
+            ? "Nothing is decided."
+            : `${counted(open, "seat")} not filled.`}
+        </Notice>
+      )}
       <Paged items={lines} size={16} empty="">
         {(page) => page.map(line)}
       </Paged>
+      <p class="soft">
+        {count(result.turnout.members)} of {counted(ballot.members, "member")} took part.
+        {result.has_quorum &&
+          quorum(rules) !== "none" &&
+          ` The quorum of ${quorum(rules)} was reached.`}
+      </p>
       {result.abstained.members !== "0" && (
         <p class="soft">{counted(result.abstained.members, "member")} abstained.</p>
       )}

@@ -1,7 +1,7 @@
 // Tables. Only one page of a list is ever in the document, however long the list is.
 
 import type { ComponentChildren as Children } from "preact";
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count } from "../format.ts";
 
 export interface Column<T> {
@@ -11,9 +11,21 @@ export interface Column<T> {
   kind?: "number" | "extra" | "number extra";
 }
 
+/** A table that is wider than its room sets each row's cells under each other, since a cut amount reads as another. */
 export function Table<T>({ items, columns }: { items: T[]; columns: Column<T>[] }) {
+  const room = useRef<HTMLDivElement>(null);
+  useLayoutEffect(() => {
+    const fit = () => {
+      const box = room.current;
+      box?.classList.remove("stacked");
+      box?.classList.toggle("stacked", box.scrollWidth > box.clientWidth);
+    };
+    fit();
+    addEventListener("resize", fit);
+    return () => removeEventListener("resize", fit);
+  });
   return (
-    <div class="scroll">
+    <div class="scroll" ref={room}>
       <table>
         <thead>
           <tr>
@@ -28,7 +40,7 @@ export function Table<T>({ items, columns }: { items: T[]; columns: Column<T>[] 
           {items.map((item, row) => (
             <tr key={row}>
               {columns.map(({ name, kind, cell }) => (
-                <td key={name} class={kind}>
+                <td key={name} class={kind} data-name={name}>
                   {cell(item)}
                 </td>
               ))}

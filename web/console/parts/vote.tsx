@@ -21,9 +21,10 @@ import { useKey } from "../device.ts";
 import { count, share } from "../format.ts";
 import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, isOver, signAndSend, useAttempts } from "../sent.ts";
-import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
+import { AccountLink, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
 import { Choice, Choices, isSame } from "./choices.tsx";
 import { Deliberate } from "./deliberate.tsx";
+import { Fee } from "./fee.tsx";
 import { WhoseKey } from "./member.tsx";
 import { Place } from "./progress.tsx";
 
@@ -183,17 +184,7 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
         <Deliberate primary press={send} disabled={!affordable || busy || !moving}>
           {cast === null ? "Sign and vote" : "Sign and change vote"}
         </Deliberate>
-        {fee && (
-          <span class="soft">
-            {isSponsored ? (
-              "The cooperative pays the fee."
-            ) : (
-              <>
-                Fee: at most <Coins amount={fee} />
-              </>
-            )}
-          </span>
-        )}
+        {fee && <Fee amount={fee} isSponsored={!!isSponsored} />}
       </div>
       <p class="soft">Anyone can see how you vote, under your member id.</p>
       {signing && choice !== null && (

@@ -43,8 +43,10 @@ pub struct OpenMotion {
 pub enum Fate {
     /// Some officers approve it, but not enough.
     Pending,
-    /// Its order has been carried out, by it or by another motion.
+    /// It has been carried out.
     Done,
+    /// It never had enough approvals, but another motion has since carried out the same order.
+    DoneByAnother,
     /// Nobody approves it any longer.
     Revoked,
     /// Its time has passed, or the board or the rules have changed.
@@ -152,7 +154,8 @@ impl State {
             return Ok(match row? {
                 (name, _) if count == SEARCHED_MOTIONS => Fate::Later(name),
                 (name, _) if undated(name) != undated(id) => continue,
-                (_, row) if present.world.guardians.is_done(&row)? => Fate::Done,
+                (_, Decision::Done) => Fate::Done,
+                (_, row) if present.world.guardians.is_done(&row)? => Fate::DoneByAnother,
                 (_, row) => match present.open(row)? {
                     None => Fate::Lapsed,
                     Some(open) if open.approvers.is_empty() => Fate::Revoked,

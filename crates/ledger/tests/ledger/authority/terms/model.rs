@@ -269,7 +269,9 @@ fn tell(rules: Rules, story: Vec<(u64, Step)>) -> Result<(), TestCaseError> {
                 is_done,
                 model.count((officer, signed), motion, (moment, coop.later(0)))
             );
-            prop_assert_eq!(coop.fate(motion) == Fate::Done, model.done.contains(&motion.id()));
+            let fate = coop.fate(motion);
+            let is_order_done = matches!(fate, Fate::Done | Fate::DoneByAnother);
+            prop_assert_eq!(is_order_done, model.done.contains(&motion.id()));
         }
         for &(inviter, number, expires) in &model.batches {
             let account = Address::of_member(coop.keeper, number);
