@@ -13,7 +13,7 @@ The faults had three causes, and each got one rule.
 | Read it again at the press, and compare with the first that was shown | Chosen for the rest. It costs one more read, and a second press only if something changed |
 
 The first version compared one figure, and skipped a page that had shown none. So a warning that appeared later would have passed unseen. Now a page has a list of effects, which may be empty, and any that comes or goes takes a second look.
-The record date is one of them. We had thought it fixed, and read the rows once. But a dividend that is revoked and proposed again keeps its id and gets a new date, and a page that missed the gap kept the old rows.
+We also suspected the rows, which are read once: a dividend that is revoked and proposed again keeps its id. The test could not be set up, since the fund refuses that once the register has changed.
 
 What lands between the press and the block is still not seen. A take-back moves what is there when it runs.
 

@@ -34,7 +34,11 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
     case "claim":
       return <ClaimPage link={hash} />;
     case "join":
-      return <InTreasury fund={subject}>{(it) => <JoinPage treasury={it} id={id} />}</InTreasury>;
+      return (
+        <InTreasury fund={subject}>
+          {(it) => <JoinPage treasury={it} id={id} lost={parts[2]} />}
+        </InTreasury>
+      );
     case "request":
       return <RequestPage address={subject} />;
     case "devices":

@@ -11,6 +11,7 @@ export const routes = {
   cashOut: (...terms: string[]) => to("cash-out", ...terms),
   addKey: (account: string, key: string) => to("add-key", account, key),
   join: (fund: string, id = "") => to("join", fund, id),
+  lostKey: (fund: string, id: string, key: string) => to("join", fund, id, key),
   pay: (...terms: (string | undefined)[]) => to("pay", ...terms.map((term) => term ?? "")),
   request: (address: string) => to("request", address),
   key: to("key"),

@@ -55,7 +55,7 @@ test("an approval never pays more than its page has shown", async (t) => {
   const before = BigInt((await net.client.account(ann.address)).balance);
   await tab.press("Sign and approve");
   await tab.see(/Your approval (is final|does not count)/);
-  await tab.see(/does not count.*price/);
   const paid = before - BigInt((await net.client.account(ann.address)).balance);
   assert.ok(paid >= 0n && paid <= BigInt(parseCoins(shown, 6)), `it paid ${paid}`);
+  await tab.see(/does not count.*a unit now costs/);
 });

@@ -113,3 +113,19 @@ test("one who joined after a dividend was proposed is told of its record date", 
   await tab.press("Look up");
   await tab.see("Not a member on its record date, when this dividend was proposed");
 });
+
+test("a member who has lost the passkey begins a recovery in the same browser", async (t) => {
+  const [coop, url] = [await SmallCoop.create(net, ["1009"]), await site(t, net)];
+  const own = await phone(t, browser, url, true);
+  const { link, account } = await coop.invite("1009", "--delay", "1s");
+  await claim(own, link);
+  const [lost] = (await net.client.accountKeys(account)).keys;
+  await own.open("devices");
+  await own.page.getByText("I have lost this device's passkey").click();
+  await own.press("Make a passkey");
+  const key = await own.page.locator(`${card("If you have lost it")} .mono`).innerText();
+  assert.notEqual(key, lost);
+  await coop.run("replace-key", "1009", key);
+  await own.page.waitForURL(/#\/member$/);
+  assert.deepEqual((await net.client.accountKeys(account)).keys, [key]);
+});

@@ -90,25 +90,6 @@ test("only an id that lacks an old one's letters, or other terms, rule a new spe
   assert.equal(mayBeRespelt(order("2027-q1", "6"), [order("2027 Q1")]), undefined);
 });
 
-test("a dividend that is revoked and proposed again shows its new rows, and takes a second look", async (t) => {
-  const { coop, treasury, propose } = await ofTwo();
-  const dividend = () => propose("dividend", "600", "--id", "spring");
-  const proposal = await dividend();
-  const tab = await asAnn(t, coop, proposal);
-  await tab.see("Yours would be the last approval");
-  await says(tab, /^300\.00$/, card("Rows"));
-  // The page misses the moment in which nothing is pending.
-  await tab.page.context().setOffline(true);
-  await coop.run("revoke", proposal, ...asBob);
-  await coop.run("approve", await propose("move-shares", "m0", "m2", "1", "--id", "gift"));
-  assert.equal(await dividend(), proposal);
-  await tab.page.context().setOffline(false);
-  await says(tab, /^400\.00$/, card("Rows"));
-  await tab.press("Sign and approve");
-  await says(tab, /It said “Record date: .*now says “Record date: /);
-  assert.equal(await treasury.payment("spring"), null);
-});
-
 test("a recovery that was carried out is not denied when a second one is revoked", async (t) => {
   const { coop, treasury, propose } = await ofTwo();
   const recovery = async () => {

@@ -90,7 +90,6 @@ async function warningOf(board: Board, proposal: Proposal): Promise<Effect | fal
 }
 
 async function effectsOf(board: Board, proposal: Proposal, decimals: number): Promise<Effect[]> {
-  // A proposal that is revoked and made again keeps its id, but gets a new record date.
   const [record, ...others] = await Promise.all([
     board.recordDate(proposal),
     figureOf(board, proposal, decimals),

@@ -7,7 +7,7 @@ import { type Fate, fateOf, runningProposals, timesDoneBefore } from "../../clie
 import { type Address, Board, listOf, type Treasury } from "../../client/index.ts";
 import { useKey } from "../device.ts";
 import { counted } from "../format.ts";
-import { node, SLOW, useChain, useLoad } from "../node.ts";
+import { node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { TreasuryLink } from "../pages/treasury.tsx";
 import { AccountLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
@@ -137,21 +137,14 @@ function Details({
 }
 
 function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
-  const record = useLoad(() => board.recordDate(proposal), [proposal.id], SLOW).value;
+  const record = useLoad(() => board.recordDate(proposal), [proposal.id], SETTLED).value;
   const kind = proposal.part === "fund" && proposal.action.order.kind;
   if (typeof kind === "object" && "Returns" in kind)
     return <ReturnedRows board={board} hash={kind.Returns.hash} />;
   const slate = "OpenWith" in proposal.action && proposal.action.OpenWith.rules.slate;
   if (slate) return <CandidateRows board={board} slate={slate} />;
   if (proposal.part === "fund" && record) {
-    return (
-      <PaymentRows
-        key={record.time_ms}
-        board={board}
-        order={proposal.action.order}
-        members={record.members}
-      />
-    );
+    return <PaymentRows board={board} order={proposal.action.order} members={record.members} />;
   }
   if ("Amend" in proposal.action)
     return <Consequences board={board} changes={proposal.action.Amend} />;

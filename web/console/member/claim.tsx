@@ -115,8 +115,11 @@ export function ClaimPage({ link }: { link: string }) {
   );
 }
 
-function NewDevice({ treasury, account, id }: { treasury: Address; account: Address; id: string }) {
-  const [all, setAll] = useState(madeFor(account));
+/** `lost` is a key of this browser's whose passkey is gone. */
+function NewDevice(props: { treasury: Address; account: Address; id: string; lost?: string }) {
+  const { treasury, account, id, lost } = props;
+  const usable = () => madeFor(account).filter(({ key }) => key !== lost);
+  const [all, setAll] = useState(usable);
   const keys = useLoad(() => confirmed.accountKeys(account), [account], LIVE);
   const found = keys.value;
   const ours = all.find(({ key }) => found?.keys.includes(key));
@@ -125,7 +128,7 @@ function NewDevice({ treasury, account, id }: { treasury: Address; account: Addr
   }, [ours?.key]);
   const make = async () => {
     await makeKey(account, treasury, `Member ${id}`);
-    setAll(madeFor(account));
+    setAll(usable());
   };
   const replacing = found?.waiting.find(
     (it) => !it.dropped_by && all.some(({ key }) => key === it.key),
@@ -183,7 +186,15 @@ function NewDevice({ treasury, account, id }: { treasury: Address; account: Addr
   );
 }
 
-export function JoinPage({ treasury, id }: { treasury: Treasury; id: string }) {
+export function JoinPage({
+  treasury,
+  id,
+  lost,
+}: {
+  treasury: Treasury;
+  id: string;
+  lost?: string;
+}) {
   const load = async () => {
     if (!looksLikeAddress(id)) return id ? treasury.member({ Id: id }) : null;
     // Whoever has left or been moved keeps their account, which only its address still names.
@@ -200,7 +211,12 @@ export function JoinPage({ treasury, id }: { treasury: Treasury; id: string }) {
       <Loaded from={member}>
         {(found) =>
           found && memberNumber(found.address) !== null ? (
-            <NewDevice treasury={treasury.address} account={found.address} id={found.id} />
+            <NewDevice
+              treasury={treasury.address}
+              account={found.address}
+              id={found.id}
+              lost={lost}
+            />
           ) : (
             <Card title="Which member are you?">
               <MemberSearch found={look} />

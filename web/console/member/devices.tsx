@@ -258,6 +258,11 @@ export function DevicesPage({ member }: { member: Membership }) {
           label="The code for a new device"
         />
       </Card>
+      {member.passkey && (
+        <a href={routes.lostKey(member.treasury, id ?? member.account, member.key)}>
+          I have lost this device's passkey
+        </a>
+      )}
       {member.passkey && <Deliberate press={signOut}>Sign out</Deliberate>}
     </>
   );
