@@ -104,6 +104,9 @@ function noteRefusal(id: Hex, refusal: string): void {
   });
 }
 
+/** Called once it is final, whichever page the tab shows by then. */
+type OnEnd = (ended: TransactionInfo) => void;
+
 /**
  * Signs with the given key, the open one or the member's, and begins to send. Everything that the
  * member sends goes this way. It throws only if nothing was signed.
@@ -112,7 +115,7 @@ export async function signAndSend(
   from: Address,
   action: Action,
   about: Pick<Note, "subject" | "choice" | "name" | "link" | "time" | "amount">,
-  given: { key?: SigningKey; nonce?: number; maxPrice?: Amount } = {},
+  given: { key?: SigningKey; nonce?: number; maxPrice?: Amount; onEnd?: OnEnd } = {},
 ): Promise<void> {
   const chain = chainId(await node.genesis());
   // A node's denial would leave the outcome in doubt.
@@ -127,15 +130,17 @@ export async function signAndSend(
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];
   rewrite((all) => [...all, { ...about, id, from, nonce: String(transaction.nonce) }]);
-  deliver(id, transaction);
+  deliver(id, transaction, given.onEnd);
 }
 
-async function deliver(id: Hex, transaction: Transaction): Promise<void> {
+async function deliver(id: Hex, transaction: Transaction, onEnd?: OnEnd): Promise<void> {
   const held = new AbortController();
   const onProgress = ({ status }: TransactionInfo) =>
-    (status === "waiting" || status === "running") && held.abort();
+    !onEnd && (status === "waiting" || status === "running") && held.abort();
   try {
-    noteEnd(await sender.send(transaction, { onProgress, signal: held.signal }));
+    const ended = await sender.send(transaction, { onProgress, signal: held.signal });
+    noteEnd(ended);
+    onEnd?.(ended);
   } catch (error) {
     if (!(error instanceof OutcomeUnknown)) noteRefusal(id, messageOf(error));
   }

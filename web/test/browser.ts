@@ -117,7 +117,7 @@ export async function visit(
         release = resolve;
       });
       const url = /\/v1\/transactions\?/;
-      await page.route(url, (route) => released.then(() => route.continue()));
+      await page.route(url, (route) => released.then(() => route.fallback()));
       return { held: page.waitForRequest(url).then(() => release) };
     },
     shoot: async (name) => {

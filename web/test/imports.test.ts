@@ -74,6 +74,8 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
   await first.press("All rows");
   await first.see("2 → 500");
   await first.press("Sign and approve");
+  await first.see(/It said nothing on this, and now says “The register then: has 10,199 members/);
+  await first.press("Sign and approve");
   await first.see("Your approval is final");
   await first.shoot("proposal-large-import");
 
@@ -92,7 +94,19 @@ test("a board reads and approves over 10,000 changes, and finishes them after a 
     );
     await (isLate ? route.abort() : route.continue());
   });
+  // The loading begins although the page is left before the approval arrives.
+  const { held } = await second.holdSending();
   await second.press("Sign and approve");
+  const release = await held;
+  await second.open("chain");
+  await second.see("Their health");
+  release();
+  type Summary = { import: { loaded: number; chunks: number } | null };
+  await until(async () => {
+    const begun = (await register.view<Summary>("summary")).import;
+    return begun && begun.loaded > 0 && begun.loaded < begun.chunks;
+  });
+  await second.open("proposal", fund, proposal);
   await second.see(/Loading (it|has stopped)/);
   await second.see(/^1\d\d of its [\d,]+ parts are in the register/);
   await second.see("The board has approved this.");

@@ -61,7 +61,7 @@ test("a like list that is paid while the page is open takes a second look", asyn
 
 test("what may spell an old payment's id anew is left to the command", async (t) => {
   const { coop, propose } = await ofTwo();
-  await coop.run("approve", await propose("withdraw", bob.address, "5", "--id", "old"));
+  await coop.run("approve", await propose("withdraw", bob.address, "5", "--id", "Earlier"));
   const proposal = await propose("withdraw", bob.address, "5", "--id", "Miete-Maerz");
   const tab = await visit(t, browser, net.api);
   // Only an earlier release could give the first payment this id.
@@ -71,7 +71,7 @@ test("what may spell an old payment's id anew is left to the command", async (t)
     });
     await route.fulfill({
       response,
-      body: (await response.text()).replace('"id":"old"', '"id":"Miete März"'),
+      body: (await response.text()).replace('"Earlier"', '"Miete März"'),
     });
   });
   await tab.open("proposal", coop.fund, proposal);

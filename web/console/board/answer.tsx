@@ -11,6 +11,7 @@ import {
   maxPrice,
   memberNumber,
   messageOf,
+  type TransactionInfo,
 } from "../../client/index.ts";
 import { keysOf } from "../actors.ts";
 import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
@@ -20,6 +21,7 @@ import { Fee } from "../parts/fee.tsx";
 import { Place, Progress } from "../parts/progress.tsx";
 import { type Attempt, signAndSend } from "../sent.ts";
 import { ChangedEffect, type Effects } from "./effects.tsx";
+import { loadAfter } from "./loading.tsx";
 
 /** What an attempt's `choice` stands for. */
 const [REVOCATION, APPROVAL, REJECTION] = [0, 1, 2];
@@ -136,11 +138,13 @@ export function Answer({ board, proposal, officer, subject, effects, busy }: Pro
   );
   const [limit, isMember] = [maxPrice(terms), memberNumber(officer) !== null];
   const send = async (action: Action, choice: number) => {
+    const mayLoad = choice === APPROVAL && "Import" in proposal.action;
+    const onEnd = mayLoad ? (ended: TransactionInfo) => loadAfter(board, ended) : undefined;
     setTrouble(null);
     setSigning(true);
     try {
       if (choice !== APPROVAL || (await effects.isAsShown()))
-        await signAndSend(officer, action, { subject, choice }, { maxPrice: limit });
+        await signAndSend(officer, action, { subject, choice }, { maxPrice: limit, onEnd });
     } catch (error) {
       setTrouble(messageOf(error));
     }

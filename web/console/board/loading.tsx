@@ -1,7 +1,7 @@
 // Loading an import that the board has approved. The tab that gave the last approval begins it
 // unasked, and every officer is offered the rest until it is done.
 
-import { useEffect, useRef } from "preact/hooks";
+import { useRef } from "preact/hooks";
 import {
   type Address,
   Board,
@@ -47,23 +47,17 @@ async function load({ treasury }: Board, officer: Address, approval?: Hex): Prom
   }
 }
 
-/** `approval` is one that this browser has given. */
-export function RestOfImport({
-  board,
-  approval,
-}: {
-  board: Board;
-  approval?: TransactionInfo | null;
-}) {
+/** Loads the import that this `approval` has begun, if it was the last. */
+export function loadAfter(board: Board, approval: TransactionInfo): void {
+  const begun = (approval.result as { Done?: RegisterSummary } | undefined)?.Done?.import;
+  if (begun) load(board, approval.sender, approval.id);
+}
+
+export function RestOfImport({ board }: { board: Board }) {
   const [{ moving }, { busy, trouble }] = [useChain(), useWatched(work)];
   const look = () => Promise.all([board.unfinishedImport(), board.officers()]);
   const [unfinished, officers] = useLoad(look, [], LIVE).value ?? [];
   const officer = useOfficer(officers?.addresses);
-  const begun = (approval?.result as { Done?: RegisterSummary } | undefined)?.Done?.import;
-  const isDue = !!officer && !!unfinished && begun?.revision === unfinished.revision;
-  useEffect(() => {
-    if (isDue && officer) load(board, officer, approval?.id);
-  }, [isDue]);
   const wasUnfinished = useRef(false);
   wasUnfinished.current ||= !!unfinished;
   if (!unfinished)

@@ -253,7 +253,7 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
   return (
     <>
       <Heading above={above} title="Proposal" id={id} />
-      <RestOfImport board={board} approval={last?.info} />
+      <RestOfImport board={board} />
       <RestOfRecovery board={board} />
       <Loaded from={pending}>
         {([proposals, { threshold }, running]) => {
