@@ -24,6 +24,7 @@ steps = f"""
   await page.getByLabel("Open key file").setInputFiles({json.dumps(str(coop.net.key))});
   await page.getByText(/last approval|cannot be approved/).first().waitFor();
   await page.getByText("1002").first().waitFor();
+  await page.locator("main", {{ hasNotText: "Loading…" }}).waitFor();
   return page.locator("main").innerText();"""
 shown = coop.run("proposals").stdout if CONTROL else in_browser(coop.net, steps)
 verdict(
