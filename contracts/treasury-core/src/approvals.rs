@@ -34,6 +34,9 @@ const ABANDONED: Map<ProposalId, ()> = Map::new(b'G');
 /// Stands in [`REVOKED`] for every proposal.
 const EVERY_PROPOSAL: ProposalId = [0; 32];
 
+/// A tick of the revocations' clock is 2,048 ms, so that its 31 bits last until 2109.
+const TICK_BITS: u32 = 11;
+
 /// The length of the [`Basis`] that ends a call's input.
 const BASIS_BYTES: usize = 20;
 
@@ -174,8 +177,10 @@ fn revocations() -> u32 {
     REVOCATION_COUNT.get().unwrap_or(0) | Basis::FIRST.revocations
 }
 
+/// The count keeps up with the clock, so that it passes whatever it had reached in blocks that a restart has lost.
 fn count_revocation(id: ProposalId) {
-    let count = revocations() + 1;
+    let clock = (context().time_ms >> TICK_BITS) as u32 | Basis::FIRST.revocations;
+    let count = clock.max(revocations() + 1);
     REVOCATION_COUNT.set(&count);
     REVOKED.insert(&(id, context().caller), &count);
 }

@@ -52,7 +52,7 @@ pub struct Basis {
     pub term: u32,
     /// How many of the contract's calls have been cancelled or stopped, running or an officer's.
     pub cancels: u32,
-    /// How many revocations the contract has taken, with the top bit set. It bears only on approvals
+    /// Rises with each revocation that the contract takes, and has the top bit set. It bears only on approvals
     /// that were revoked. Bases of earlier releases lack the top bit, and those of 0.2.0 have 0.
     pub revocations: u32,
 }

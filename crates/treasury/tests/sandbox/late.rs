@@ -131,3 +131,20 @@ fn the_largest_proposals_and_pieces_are_all_listed() {
     }
     assert_eq!((proposals.len(), pieces.len()), (150, 150));
 }
+
+#[test]
+fn a_revocation_ends_an_approval_that_was_signed_on_blocks_which_a_restart_has_lost() {
+    let mut chain = Chain::with(&members(10, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let call = treasury.withdraw("w", BOB, Amount(5));
+    let proposal = first_approval::<()>(&mut chain, ANN, call.clone());
+    let mut lost = chain.clone();
+    for _ in 0..3 {
+        lost.run::<bool>(BOB, treasury.revoke_all(Part::Fund, [7; 32]));
+    }
+    let copy = lost.bound(call);
+
+    chain.sandbox.halt(60_000);
+    chain.run::<()>(ANN, treasury.revoke(Part::Fund, proposal));
+    chain.refuses(ANN, copy, "you have revoked");
+}
