@@ -131,6 +131,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [absence-proves-nothing](absence-proves-nothing.md) | What may a start conclude from a lost mark, or from empty disks? |
 | [epochs](epochs.md) | Which part of the code owns the committee, the parameters and the slots? |
 | [handover](handover.md) | How does a running chain pass to other producers? |
+| [pins](pins.md) | What keeps retired keys from fooling a new node, a proof or an audit? |
 | [timelines](timelines.md) | How does a chain go back without leaving two histories that look alike? |
 | [emergency-restart](emergency-restart.md) | How does a chain go on when a third of its producers are gone? |
 | [long-stalls](long-stalls.md) | What broke when finality stopped for a long time? |

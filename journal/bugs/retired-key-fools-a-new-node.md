@@ -4,8 +4,8 @@
 
 **How it showed.** A founder who had left went on from an old backup. A new node with that seed showed a payment that the true chain never had. `audit` without `--genesis` also passed another chain.
 
-**Cause.** `node` and `genesis join` take no recent committee to start from, and `audit` trusts the node's genesis by default.
+**Cause.** Nothing demanded a recent committee to start from, and `audit` trusted the node's genesis by default. A blank producer that had such a hash checked it only for readiness, so it still voted on a false chain.
 
-**Fix.** None yet.
+**Fix.** Nodes, proofs and audits refuse a chain whose seats have changed unless they have a trusted hash, and a recovery ends only once the chain has had it. See [pins](../pins.md), which also says what stays impossible.
 
-**Test.** `tests/regression/run F1542`, which is expected to fail.
+**Test.** `tests/regression/run F1542`.

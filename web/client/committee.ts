@@ -124,8 +124,8 @@ function signers(certificate: Certificate, committees: Committee[], genesis: Gen
  * Throws unless the certificate makes its block final on the chain that starts with `genesis`.
  * One from after a change of the chain needs the `handovers` that lead to its epoch.
  *
- * With the hash of a `trusted` committee, it must be of that committee or a later one. After a
- * restart, no certificate holds without such a hash.
+ * With the hash of a `trusted` committee, it must be of that committee or a later one. Once the
+ * producers have changed or the chain has been restarted, no certificate holds without such a hash.
  */
 export function verifyCertificate(
   certificate: Certificate,
@@ -143,7 +143,7 @@ export function verifyCertificate(
     else latest = after(signers(handover.certificate, committees, genesis), handover);
     committees.push(latest);
   }
-  signers(certificate, committees, genesis);
+  const { keys } = signers(certificate, committees, genesis);
   const [chain, hash] = [chainId(genesis), trusted?.toLowerCase()];
   const start =
     hash === undefined ? 0 : committees.findIndex((it, epoch) => hashOf(it, epoch, chain) === hash);
@@ -153,6 +153,11 @@ export function verifyCertificate(
   if (restarted > start) {
     throw new BadProof(
       `the chain had an emergency restart in epoch ${restarted}, so a trusted committee's hash from then on is needed`,
+    );
+  }
+  if (hash === undefined && (keys.length > genesis.producers.length || keys.includes(null))) {
+    throw new BadProof(
+      "the chain's producers have changed, so retired keys could show a false chain: give the committee's hash that `marrowgate status` prints at a node which you trust",
     );
   }
 }

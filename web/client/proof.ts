@@ -49,8 +49,8 @@ export function provenBalance(proof: Hex, root: Hex, address: Address): Amount {
 
 /**
  * Checks that `claim` shows the balance of `address` on the chain that starts with `trusted`.
- * The hash of a recent `committee` keeps retired keys from forging it, and is needed after an
- * emergency restart.
+ * The hash of a recent `committee` keeps retired keys from forging it, and is needed once the
+ * producers have changed or the chain has been restarted.
  */
 export function verifyBalance(
   claim: BalanceProof,

@@ -29,7 +29,7 @@ pub struct Trusted<'a> {
     /// The chain's genesis.
     pub genesis: &'a Genesis,
     /// The hash of a recent committee, as `chain show` prints it. Keys that had retired by then can
-    /// forge nothing. After a restart, no proof holds without it.
+    /// forge nothing. Once the producers have changed or the chain has been restarted, no proof holds without it.
     pub committee: Option<Hash>,
 }
 
@@ -58,7 +58,7 @@ fn step(known: Committees, shown: &HandoverProof) -> Result<Committees> {
 }
 
 /// Checks that `claim` shows the balance of `address` on the `trusted` chain, for which a genesis
-/// alone may be given.
+/// alone will do while its founders are its producers.
 pub fn verify_balance<'a>(
     claim: &BalanceProof,
     address: Address,

@@ -89,6 +89,7 @@ pub struct Consensus {
     /// Whether the current round has timed out for want of its leader's block.
     blames_leader: bool,
     is_running_ahead: bool,
+    doubts_chain: bool,
     /// The current round's block, if the next one's steps are to be run on it already.
     favourite: Option<BlockRef>,
     /// When it last voted.
@@ -137,6 +138,7 @@ impl Consensus {
             asked: Round::ZERO,
             blames_leader: false,
             is_running_ahead: false,
+            doubts_chain: false,
             favourite: None,
             voted_at: 0,
             due: Due::default(),

@@ -261,6 +261,11 @@ impl Home {
         })
     }
 
+    /// The files beside `data`.
+    pub(crate) fn folder(&self) -> Result<FsDisk, HomeError> {
+        FsDisk::new(&self.0).map_err(at(&self.0))
+    }
+
     /// The operator's choices.
     pub fn settings(&self) -> Result<Settings, HomeError> {
         let path = self.settings_file();

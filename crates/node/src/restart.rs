@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, FsDisk, sync_name};
+use marrowgate_disk::{Disk, if_found, sync_name};
 use marrowgate_replica::restart::{self, Join, RestartError};
 pub use marrowgate_replica::restart::{Assembled, Card, Choices, SealedFile, assemble};
-use marrowgate_replica::{Config, Hindrance, LAST_RESORT, View, follower_wait_ms};
+use marrowgate_replica::{Config, Hindrance, LAST_RESORT, PIN_FILE, View, follower_wait_ms};
 use marrowgate_types::{Height, Lineage, Timeline};
 use tokio::sync::watch;
 
@@ -122,7 +122,12 @@ impl<'a> Stopped<'a> {
             }
             disk = home.open_disk()?;
         }
-        let folder = FsDisk::new(home.path()).map_err(at(home.path()))?;
+        let folder = home.folder()?;
+        // The restart may have discarded the committee that the home trusts, and is itself a later start.
+        if join.config().lineage != config.lineage {
+            let file = home.path().join(PIN_FILE);
+            if_found(fs::remove_file(&file)).map_err(at(&file))?;
+        }
         Ok(Joined { votes: join.finish(&folder, &disk)?, backup })
     }
 }

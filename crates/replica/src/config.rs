@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use marrowgate_archive as archive;
 use marrowgate_consensus::Signer;
+use marrowgate_disk::Disk;
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
@@ -42,6 +43,8 @@ pub struct Config {
     pub serves_stale: bool,
     /// The timeline that the operator has [joined](crate::restart).
     pub lineage: Lineage,
+    /// The folder in which it keeps a [trusted committee](crate::PIN_FILE), apart from its data.
+    pub home: Option<Arc<dyn Disk>>,
     /// The last final block in this node's own continuous backup, if that can be read.
     pub backed_up: Option<BlockRef>,
     /// The emergency restarts of earlier releases that the operator has signed and accepted.
@@ -138,6 +141,7 @@ impl Config {
             settings,
             serves_stale: false,
             lineage: Lineage::default(),
+            home: None,
             backed_up: None,
             restarts: Restarts::default(),
             marks: vec![],
@@ -188,7 +192,7 @@ pub struct Settings {
     /// its files new inodes or birth times at every mount needs this off.
     pub recognise_copies: bool,
     /// The hash of a committee that the chain has had, from a trusted source. A node whose disk is empty or a
-    /// copy becomes ready only on such a chain, so keys that had retired by then cannot mislead it.
+    /// copy serves and votes only on such a chain, so keys that had retired by then cannot mislead it.
     pub committee: Option<Hash>,
 }
 

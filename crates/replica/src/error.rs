@@ -65,6 +65,12 @@ pub enum Halt {
          decided, from a branch that a restore has given up. Start it again, and it goes on"
     )]
     GivenUpChange { epoch: u64 },
+    #[error(
+        "this chain's producers have changed, so retired keys could show a new node a false chain. Ask an \
+         operator whom you trust for the `committee` that `marrowgate status` prints, set it as `committee` \
+         under [chain] in this home's settings.toml, and start again"
+    )]
+    Unpinned,
     #[error(transparent)]
     OwnKeyInUse(#[from] Box<OwnKeyInUse>),
 }

@@ -13,6 +13,7 @@
 //! | `wire` | the messages between nodes |
 //! | `peers` | what is known of each link, and the heartbeat |
 //! | `chain` | the block tree and its epochs: logs, executes, commits and checkpoints blocks |
+//! | `pin` | what a node on a blank disk must see before it believes a chain |
 //! | `succession` | learns of later committees, and shows their handovers to peers that lack them |
 //! | `pool` | admits transactions, keeps them on disk, and takes them into batches and to other nodes |
 //! | `sync` | fetches the blocks or the state that the node lacks, and serves peers that lack some |
@@ -36,6 +37,7 @@ mod limits;
 mod overlay;
 mod past;
 mod peers;
+mod pin;
 mod pool;
 mod producer;
 mod replica;
@@ -66,6 +68,7 @@ pub use marrowgate_store::{
 };
 pub use marrowgate_types::{Allowance, Peer};
 pub use overlay::follower_wait_ms;
+pub use pin::PIN_FILE;
 pub use pool::inbox::{Pool, has_unreadable_inbox};
 pub use pool::{Door, Passage, Shortage, Verifier};
 pub use replica::Replica;

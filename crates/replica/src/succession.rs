@@ -57,10 +57,6 @@ pub(crate) struct Condition {
     pub(crate) has_history: bool,
 }
 
-pub(crate) fn moves_seats(change: &Change) -> bool {
-    matches!(change, Change::AddProducer(_) | Change::RemoveProducer(_) | Change::Restart(_))
-}
-
 /// Whether `peer` has a seat or has had one, which it may still have on another branch.
 pub(crate) fn has_had_seat(committees: &Committees, peer: Peer) -> bool {
     committees.key(peer).is_some_and(|key| committees.latest().roster().contains(&key))
@@ -314,7 +310,7 @@ impl Succession {
         let next: Vec<_> = (proposals.iter())
             .filter(|(_, proposal)| proposal.approvals.len() >= committee.final_quorum())
             .map(|(_, proposal)| &proposal.decision.change)
-            .filter(|change| moves_seats(change))
+            .filter(|change| change.moves_seats())
             .map(|change| committee.after(change))
             .collect();
         let (condition, mut transactions) = (condition(&next), Vec::new());

@@ -10,7 +10,7 @@ const LEDGER: [&str; 12] = [
     "chain", "query", "sandbox",
 ];
 
-const REPLICA: [&str; 25] = [
+const REPLICA: [&str; 26] = [
     "testing",
     "time",
     "limits",
@@ -27,6 +27,7 @@ const REPLICA: [&str; 25] = [
     "io",
     "peers",
     "chain",
+    "pin",
     "succession",
     "pool",
     "sync",

@@ -87,6 +87,11 @@ impl Change {
         Hash(digest(b"chng", &(chain, epoch, self)))
     }
 
+    /// Whether it can give or take a seat.
+    pub fn moves_seats(&self) -> bool {
+        matches!(self, Self::AddProducer(_) | Self::RemoveProducer(_) | Self::Restart(_))
+    }
+
     /// Refuses a change that cannot follow `epoch`.
     pub fn check(&self, epoch: &Epoch) -> Result<(), BadChange> {
         let Epoch { committee, params, rules, .. } = epoch;

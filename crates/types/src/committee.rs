@@ -29,7 +29,7 @@ pub struct Committee {
 pub enum Untrusted {
     #[error(
         "the chain had an emergency restart in epoch {0}, which nobody follows unasked. Get the \
-         committee's hash from operators whom you trust, and give it as the committee to start from"
+         committee's hash from operators whom you trust, and give it as the committee to start from (--committee HASH)"
     )]
     Restart(u64),
     #[error(
@@ -37,10 +37,16 @@ pub enum Untrusted {
          right, the node is behind or shows a false chain"
     )]
     Missed,
+    #[error(
+        "the chain's producers have changed, so retired keys could show a false chain. Ask an operator \
+         whom you trust for the `committee` that `marrowgate status` prints, and give it as the committee to \
+         start from (--committee HASH)"
+    )]
+    Unpinned,
 }
 
-/// Checks that a chain which has had `all` these committees has had the `trusted` one, if any is
-/// given, and no emergency restart since.
+/// Checks that a chain which has had `all` these committees has had the `trusted` one, and no restart
+/// since. If none is given, its founders must still be its producers.
 pub fn check_trust<'a>(
     all: impl DoubleEndedIterator<Item = &'a Committee>,
     trusted: Option<Hash>,
@@ -49,7 +55,15 @@ pub fn check_trust<'a>(
     if trusted.is_some() && since.last().is_some_and(|it| it.epoch == 0) {
         return Err(Untrusted::Missed);
     }
-    since.iter().find(|it| it.is_restart).map_or(Ok(()), |it| Err(Untrusted::Restart(it.epoch)))
+    if let Some(restart) = since.iter().find(|it| it.is_restart) {
+        return Err(Untrusted::Restart(restart.epoch));
+    }
+    match (trusted, &since[..]) {
+        (None, [latest, .., first]) if latest.has_other_seats_than(first) => {
+            Err(Untrusted::Unpinned)
+        }
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn majority(producers: usize) -> usize {
@@ -128,6 +142,11 @@ impl Committee {
             && leavers.is_sorted_by(|left, right| left < right)
             && leavers.iter().all(|&id| self.has(id));
         are_some.then(|| self.after(&Change::Restart(leavers.into()))).ok_or(BadWarrant::BadLeavers)
+    }
+
+    /// Whether any seat has been given or taken since the `earlier` committee of its chain.
+    pub fn has_other_seats_than(&self, earlier: &Self) -> bool {
+        (self.roster.len(), self.size()) != (earlier.roster.len(), earlier.size())
     }
 
     /// Whether its epoch began with a restart.

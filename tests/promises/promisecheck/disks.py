@@ -35,7 +35,7 @@ def forget_votes(home: Path) -> None:
 
 
 def lose(home: Path) -> None:
-    """Leaves what operators are told to keep apart: the key, the genesis, the settings and `restarts`."""
+    """Leaves what operators are told to keep apart: the key, the genesis, the settings and `committee`."""
     forget_votes(home)
     shutil.rmtree(home / "data")
 

@@ -10,7 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness.case import WORK, broken, sh
+from harness.case import WORK, broken, sh, until
 from harness.faults import require_namespaces
 from harness.net import Net
 
@@ -96,6 +96,28 @@ def roll_back(net: Net, i: int, files: dict[Path, bytes]) -> None:
         file.unlink()
     for file, content in files.items():
         file.write_bytes(content)
+
+
+class MachineSnapshot:
+    """All that some producers' machines hold at one moment. No node notices that it is put back."""
+
+    def __init__(self, net: Net, *nodes: int) -> None:
+        self.net, self.marks = net, WORK / "marks-then"
+        net.kill(*nodes)
+        shutil.copytree(Path(os.environ["XDG_STATE_HOME"], "marrowgate-marks"), self.marks)
+        self.data = {i: snapshot(net, i) for i in nodes}
+        self.beside = {it: it.read_bytes() for i in nodes for it in net.home(i).iterdir() if it.is_file()}
+        for i in nodes:
+            net.start(i)
+        assert until(lambda: all(net.metrics(i).get("voting") for i in nodes), 60)
+
+    def roll_back(self) -> None:
+        for i, files in self.data.items():
+            roll_back(self.net, i, files)
+            (self.net.home(i) / "committee").unlink(missing_ok=True)
+            self.net.marks[i] = self.marks
+        for file, content in self.beside.items():
+            file.write_bytes(content)
 
 
 def room_asked_for(net: Net, i: int) -> int:

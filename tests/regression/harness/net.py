@@ -40,6 +40,9 @@ class Net:
     options: Sequence[str] = ()
     """Further options for every node that is started."""
 
+    gives_pins = True
+    """Whether new homes, proofs and audits are given a trusted committee once they need one."""
+
     def __init__(
         self,
         producers: int = 1,
@@ -96,8 +99,15 @@ class Net:
         words = ["node", "--home", home or self.home(i), *["--trust-disk"] * trust_disk, *self.options]
         words += ["--marks", self.marks[i]] if i in self.marks else []
         self.wrappers[i] = wrapper
+        if i not in self.nodes and not (self.home(i) / "timeline").exists() and (pin := self.pin()):
+            self.set(i, "committee", f'"{pin}"')
         with open(self.dir / f"node{i}.log", "w") as log:
             self.nodes[i] = spawn(*wrapper, self.binary, *words, stderr=log)
+
+    def pin(self) -> str | None:
+        """What an operator would answer who is asked for the committee, if the producers have changed."""
+        files = [self.home(i) / "committee" for i in self.nodes if self.gives_pins and self.alive(i)]
+        return next((it.read_text().strip() for it in files if it.exists()), None)
 
     def stopped(self, i: int) -> list[object]:
         """The options by which a step of a restart names a node."""
@@ -113,7 +123,8 @@ class Net:
         """Starts one more follower, whose only seed is that port, and gives its number."""
         i, self.count = self.count, self.count + 1
         options = [f"--setting={it}" for it in (f"api.listen=127.0.0.1:{self.port + 2 * i}", *settings)]
-        options += ["--hash", self.get("/v1/genesis")["hash"], f"--seeds=127.0.0.1:{seed}"]
+        options += ["--hash", self.json("genesis", "show", self.dir / "genesis.json")["hash"]]
+        options += [f"--seeds=127.0.0.1:{seed}"]
         self.json("init", "--home", self.home(i))
         self.json("genesis", "join", self.dir / "genesis.json", "--home", self.home(i), *options)
         self.start(i, *wrapper)
@@ -240,6 +251,9 @@ class Net:
         """A file gets the counts that `words` lack, unless they are to stay `as_typed`."""
         if not as_typed:
             words += missing_counts(self.binary, self.api(0), list(map(str, words)))
+            is_check = "--genesis" in words and ("audit" in words or "balance" in words)
+            if is_check and "--committee" not in words and (pin := self.pin()):
+                words += ("--committee", pin)
         return list(map(str, [self.binary, "--api", api or self.api(0), "--key", key or self.key, *words]))
 
     def attempt(self, *words: object, **options: Any) -> Done:

@@ -21,11 +21,15 @@ import { PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 import { MemberStatement } from "./treasury.tsx";
 
+const MOVES_SEATS = ["add_producer", "remove_producer", "restart"];
+
 function Balance({ address }: { address: string }) {
   const { genesis, terms } = useChain();
-  const restart = terms.changes.findLast(({ change }) => "restart" in change)?.proposal;
-  const load = () => node.verifiedBalance(address, genesis, restart);
-  const latest = useLoad(load, [address, restart], SLOW);
+  // Like the genesis, this hash comes from the node, so the page shows both for comparing.
+  const hasChanged = terms.changes.some(({ change }) => MOVES_SEATS.some((it) => it in change));
+  const committee = hasChanged ? terms.committee : undefined;
+  const load = () => node.verifiedBalance(address, genesis, committee);
+  const latest = useLoad(load, [address, committee], SLOW);
   // An earlier proof says nothing of the balance now.
   const verified = latest.error ? { error: latest.error } : latest;
   return (
@@ -46,10 +50,10 @@ function Balance({ address }: { address: string }) {
               which you can compare with your own:
             </p>
             <p class="mono soft">{genesisHash(genesis)}</p>
-            {restart && (
+            {committee && (
               <>
-                <p class="soft">The chain has had an emergency restart. Compare its hash too:</p>
-                <p class="mono soft">{restart}</p>
+                <p class="soft">The producers have changed. Compare their committee's hash too:</p>
+                <p class="mono soft">{committee}</p>
               </>
             )}
           </>

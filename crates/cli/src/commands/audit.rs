@@ -5,7 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_audit::{self as audit, Accounts, Dividend, Report, Span};
-use marrowgate_types::{Hash, Timestamp, check_trust};
+use marrowgate_client::api::DecidedChange;
+use marrowgate_types::{Change, Hash, Timestamp, Untrusted, check_trust};
 
 use crate::Global;
 use crate::progress::Progress;
@@ -17,8 +18,8 @@ pub(crate) struct Args {
     /// Your own copy of the genesis, which is needed
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
-    /// The hash of a recent committee, from `chain show` on a node that you trust. It is needed after a
-    /// restart, and keeps retired keys from forging the chain
+    /// The `committee` that `status` prints at a node which you trust. It is needed once the producers have
+    /// changed or the chain has been restarted, since retired keys could forge a chain
     #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH")]
     committee: Option<Hash>,
     /// Where to keep the replayed state meanwhile [default: the temporary folder]
@@ -51,6 +52,16 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let show = move |done, total| progress.count("blocks replayed", done, total);
     let auditing = async {
         let client = connect_to_show(global).await?;
+        // The replay decides this too, but may take hours.
+        if args.committee.is_none() {
+            let changes = client.chain().await.map(|it| it.changes).unwrap_or_default();
+            let is_due = |it: &DecidedChange| it.first_height.is_some() && it.change.moves_seats();
+            match changes.iter().rfind(|it| is_due(it)).map(|it| (&it.change, it.epoch)) {
+                Some((Change::Restart(_), epoch)) => Err(Untrusted::Restart(epoch)),
+                Some(_) => Err(Untrusted::Unpinned),
+                None => Ok(()),
+            }?;
+        }
         let decimals = client.genesis().await?.decimals();
         let parse = |books: String| {
             Accounts::parse(&books, totals, decimals).context(

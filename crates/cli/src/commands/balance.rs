@@ -18,8 +18,8 @@ pub(crate) struct Args {
     /// The chain's genesis file. The node must then prove the balance against it
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
-    /// The hash of a recent committee, from `chain show` on a node that you trust. It is needed after a
-    /// restart, and keeps retired keys from forging the chain
+    /// The `committee` that `status` prints at a node which you trust. It is needed once the producers have
+    /// changed or the chain has been restarted, since retired keys could forge a chain
     #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH", requires = "genesis")]
     committee: Option<Hash>,
     /// The block to read: final or confirmed. Only a final balance can be proven

@@ -72,8 +72,8 @@ struct Join {
     /// The hash that the operators have agreed on
     #[arg(long)]
     hash: BlockHash,
-    /// The `committee` that `chain show` prints at a node which you trust. Give it if any producer has
-    /// left, or retired keys could show this node a false chain
+    /// The `committee` that `status` prints at a node which you trust. It is needed once the producers have
+    /// changed, since retired keys could show this node a false chain
     #[arg(long, value_name = "HASH")]
     committee: Option<marrowgate_types::Hash>,
     /// The nodes to dial first, separated by commas

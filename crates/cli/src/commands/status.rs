@@ -72,6 +72,7 @@ async fn chain(client: &Client, global: &Global) -> anyhow::Result<()> {
         .add_each("warning", status.reason.iter().chain(&status.time_warning).chain(&stalled))
         .add("pending", format_args!("{} transactions at this node", status.pending));
     if status.ready && !global.json {
+        fields.add_each("committee", client.chain().await.ok().map(|it| it.committee));
         let live = client.at(Level::Confirmed).computations().await?.computations;
         fields.add("live", format_args!("{} computations", live.len()));
         for one in live.iter().take(COMPUTATIONS_LISTED) {

@@ -14,7 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::program::{Ran, command};
-use crate::support::{Running, block_on, client, json, refusal, until};
+use crate::support::{Running, block_on, client, json, refusal, trusting, until};
 
 fn text(value: &Value) -> &str {
     value.as_str().unwrap()
@@ -65,6 +65,8 @@ impl Operators {
 
     /// Starts a node from the genesis and one seed. It is no archive.
     fn join(&mut self, node: usize, seed: usize) {
+        let is_changed = self.dir().join(format!("{seed}/committee")).try_exists().unwrap();
+        let pin = if is_changed { trusting(&self.api(seed)) } else { String::new() };
         let (hash, seed, api) = (&self.hash, self.ports[2 * seed], self.ports[2 * node + 1]);
         let settings = format!(
             "--setting api.listen=127.0.0.1:{api} --setting chain.keep_blocks={} \
@@ -73,7 +75,7 @@ impl Operators {
             self.ports[2 * node]
         );
         let options = format!("--home {node} --hash {hash} --seeds 127.0.0.1:{seed} {settings}");
-        json(self.dir(), &format!("genesis join genesis.json {options}"));
+        json(self.dir(), &format!("genesis join genesis.json {options}{pin}"));
         self.run(node, false);
     }
 
@@ -152,7 +154,7 @@ impl Drop for Operators {
 }
 
 #[test]
-fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
+fn every_founder_is_replaced_and_a_trusted_committee_proves_everything() {
     let mut net = Operators::start(4, 5, "100ms");
     let height =
         |net: &Operators, node| block_on(client(&net.api(node)).status()).unwrap().final_height;
@@ -193,10 +195,19 @@ fn every_founder_is_replaced_and_the_genesis_alone_still_proves_everything() {
     net.join(8, 7);
     net.pay(8);
     let (api, bank) = (net.api(8), &net.bank);
-    let balance = json(net.dir(), &format!("balance {bank} --genesis genesis.json --api {api}"));
+    let (against, pin) = (format!("--genesis genesis.json --api {api}"), trusting(&net.api(6)));
+    assert!(
+        Ran::success(&mut command(net.dir(), &format!("status --api {api}")))
+            .out
+            .contains(&pin[13..])
+    );
+    for words in [&format!("balance {bank}"), "audit"] {
+        assert!(refusal(net.dir(), &format!("{words} {against}")).contains("--committee HASH"));
+    }
+    let balance = json(net.dir(), &format!("balance {bank} {against}{pin}"));
     assert_eq!(balance["verified"], true, "{balance}");
     assert_eq!(block_on(client(&api).block(Height(1))).unwrap().height, Height(1));
-    json(net.dir(), &format!("audit --genesis genesis.json --api {api}"));
+    json(net.dir(), &format!("audit {against}{pin}"));
 
     let of_follower = json(net.dir(), "backup --home 8 fetched");
     assert_eq!(of_follower["unverified"], serde_json::json!([]), "newcomers' seals count");
@@ -280,7 +291,10 @@ fn prices_the_pace_and_the_steward_change_and_a_bad_change_is_refused() {
         refused(1, &format!("approve {}", text(&absent["proposal"])))
             .contains("has not said that it is ready")
     );
-    json(net.dir(), &format!("audit --genesis genesis.json --api {}", net.api(1)));
+    json(
+        net.dir(),
+        &format!("audit --genesis genesis.json --api {}{}", net.api(1), trusting(&net.api(1))),
+    );
 }
 
 #[cfg(debug_assertions)]

@@ -151,9 +151,6 @@ fn carry_on(year: &Year, backup: &str) {
             assert!(client.packed_block(height).await.unwrap() == *packed, "block {height}");
         }
     });
-    json(
-        dir,
-        &format!("audit --genesis {genesis} --api {api}{}", crate::support::past_restarts(&api)),
-    );
+    json(dir, &format!("audit --genesis {genesis} --api {api}{}", crate::support::trusting(&api)));
     node.stop();
 }

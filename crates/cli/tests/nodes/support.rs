@@ -227,10 +227,10 @@ pub(crate) fn restart_chain(dir: &Path, nodes: &[Node]) -> Value {
     made
 }
 
-/// The option by which an audit at `api` follows a restart of its chain, if that has had one.
-pub(crate) fn past_restarts(api: &str) -> String {
+/// The option that gives the committee at `api` as a trusted one, if its chain needs that.
+pub(crate) fn trusting(api: &str) -> String {
     let chain = block_on(client(api).chain()).unwrap();
-    if chain.timeline.is_first() {
+    if !chain.changes.iter().any(|it| it.change.moves_seats()) {
         String::new()
     } else {
         format!(" --committee {}", chain.committee)

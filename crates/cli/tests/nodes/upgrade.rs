@@ -315,7 +315,7 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
 
     assert_the_past_is_served(devnet, dir, old_blocks, balances.height);
     let later = use_the_new_features(&run, dir, api, treasury);
-    let trusted = support::past_restarts(api);
+    let trusted = support::trusting(api);
     let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json{trusted}"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));

@@ -135,11 +135,12 @@ pub(crate) fn trusting(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<H
         ("a trusted committee after a restart", &later, fourth, true),
     ];
     let cases = cases.map(|(name, claim, hash, valid)| (name.into(), claim.clone(), hash, valid));
-    cases.into_iter().chain(across_timelines(genesis)).collect()
+    cases.into_iter().chain(across_timelines(genesis)).chain(across_changes(genesis)).collect()
 }
 
-pub(crate) fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {
-    let (mut chain, address) = (founded(), key(7).address());
+/// Proofs across changes of seats. Those that test a handover start from the founders' hash.
+fn across_changes(genesis: &Genesis) -> Vec<(String, BalanceProof, Option<Hash>, bool)> {
+    let (id, mut chain, address) = (genesis.chain(), founded(), key(7).address());
     let claim = |chain: &Sandbox, voters: &[u8], shown: &[&_]| claim(id, chain, voters, shown);
     let undecided = certify(id, &chain, &[0, 1, 2]);
     let add = Change::AddProducer(producer(4));
@@ -169,5 +170,17 @@ pub(crate) fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {
         ("handovers out of order", claim(&lenient, &[1, 2, 4], &[lowered, added]), false),
         ("four changes", claim(&chain, &[1, 2, 3], &all), true),
     ];
-    cases.map(|(name, claim, valid)| (name.into(), claim, valid)).into()
+    let mut shrunk = founded();
+    let left = &make(id, &mut shrunk, Change::RemoveProducer(key(3).address()), &[0, 1, 2]);
+    let mut calm = founded();
+    let named = &make(id, &mut calm, Change::Steward(address), &[0, 1, 2]);
+    let unpinned = [
+        ("a newcomer, with no trusted committee", claim(&five, &[1, 2, 3, 4], &[added]), false),
+        ("a leaver, with no trusted committee", claim(&shrunk, &[0, 1, 2], &[left]), false),
+        ("the same seats, with no trusted committee", claim(&calm, &[0, 1, 2], &[named]), true),
+    ];
+    let founders = Some(Committees::new(genesis).latest().hash());
+    let cases = cases.map(|(name, claim, valid)| (name.into(), claim, founders, valid));
+    let unpinned = unpinned.map(|(name, claim, valid)| (name.into(), claim, None, valid));
+    cases.into_iter().chain(unpinned).collect()
 }

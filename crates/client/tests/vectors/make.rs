@@ -82,7 +82,7 @@ pub(crate) fn vectors() -> Vectors {
         trusting: crate::changes::trusting(&geneses[0]),
         geneses: geneses.map(described).into(),
         certificates: certificates(chain),
-        proofs: [proofs(chain), crate::changes::proofs(chain)].concat(),
+        proofs: proofs(chain),
     }
 }
 

@@ -63,8 +63,16 @@ impl Consensus {
         !self.majority_can_lead()
     }
 
+    /// While the chain may be one that retired keys have forged, so may the witnesses be, and no recovery ends.
+    pub fn set_doubts_chain(&mut self, doubts: bool) {
+        self.doubts_chain = doubts;
+    }
+
     /// Ends the recovery when the witnesses have spoken.
     pub(super) fn end_recovery(&mut self, tip: Holding) {
+        if self.doubts_chain {
+            return;
+        }
         let is_proven = self.restart.prove(&mut self.record);
         let has_recovered = matches!(tip, Holding::Held { .. })
             && self.restart.finish(&self.certified.finalized, &mut self.record);

@@ -3,6 +3,8 @@
 //! The genesis does not say who is a producer today, and an empty or old disk does not either. So a
 //! node that starts as a follower may turn out to have a seat, and is guarded as if it had one.
 
+use std::sync::Arc;
+
 use marrowgate_net::AddressBook;
 use marrowgate_os::clocks;
 use marrowgate_replica::{Config, Replica};
@@ -67,6 +69,7 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     {
         config.backed_up = continuous::own_last_block(place, &config);
     }
+    config.home = Some(Arc::new(home.folder()?));
     config.serves_stale = options.serve_stale;
     config.marks = home.mark_places(&options.marks, &genesis, key.address())?;
     keep_marks_synced(config.marks.clone())?;

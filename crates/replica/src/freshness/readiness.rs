@@ -11,15 +11,13 @@
 //! cancels. But nothing on a follower's disk tells a restart from a volume that was rolled back, so a
 //! follower does so only once it is *level*: as far as a peer that is linked to a producer.
 
-use marrowgate_disk::Disk;
-use marrowgate_store::trust::{Trust, judge_follower};
-use marrowgate_types::{BlockRef, Hash, Height, Params, Timestamp};
+use marrowgate_types::{BlockRef, Height, Params};
 
 use super::Pulses;
 use crate::chain::Chain;
 use crate::limits::blocks_in;
 use crate::peers::Peers;
-use crate::{Activity, Config, Halt, Moment, Peer};
+use crate::{Activity, Config, Moment, Peer};
 
 /// The rest of the node, as far as readiness depends on it.
 pub(crate) struct Around<'a> {
@@ -31,6 +29,8 @@ pub(crate) struct Around<'a> {
     pub(crate) knows_its_inbox: bool,
     /// Whether this is a producer that may have forgotten blocks that it helped to confirm.
     pub(crate) has_old_disk: bool,
+    /// See [`crate::pin`].
+    pub(crate) has_met_pin: bool,
     /// The block that its timeline goes on from, which may have no certificate that a peer would show.
     pub(crate) base: Option<BlockRef>,
 }
@@ -54,6 +54,7 @@ impl Around<'_> {
 #[derive(Clone, Copy)]
 pub(crate) struct Readiness {
     ready: bool,
+    is_abreast: bool,
     goal: Option<Goal>,
     /// Whether this is a follower that has never caught up on this very disk.
     never_caught_up: bool,
@@ -61,37 +62,25 @@ pub(crate) struct Readiness {
     may_be_rolled_back: bool,
     /// Whether its operator has said to show what the disk has, whatever its past.
     serves_stale: bool,
-    /// A trusted committee that the chain must have had, until it is found. A sound disk needs none.
-    pin: Option<Hash>,
-    /// How many epochs have been searched for it.
-    searched: usize,
-    /// Whether it has said that the chain lacks that committee.
-    has_missed_pin: bool,
 }
 
 impl Readiness {
-    pub(crate) fn open(
-        disk: &dyn Disk,
-        config: &Config,
-        me: Peer,
-        has_old_disk: bool,
-        now: Timestamp,
-    ) -> Result<Self, Halt> {
-        let is_doubted = me.producer().is_none();
-        let never_caught_up =
-            is_doubted && judge_follower(disk, &config.start(now))? != Trust::Sound;
-        let serves_stale = config.serves_stale;
-        let may_be_rolled_back = is_doubted && !serves_stale;
-        Ok(Self {
+    /// A follower `is_blank` if it has never caught up on this very disk.
+    pub(crate) fn new(config: &Config, me: Peer, is_blank: bool) -> Self {
+        let (is_follower, serves_stale) = (me.producer().is_none(), config.serves_stale);
+        Self {
             ready: false,
+            is_abreast: false,
             goal: None,
-            never_caught_up,
-            may_be_rolled_back,
+            never_caught_up: is_follower && is_blank,
+            may_be_rolled_back: is_follower && !serves_stale,
             serves_stale,
-            pin: config.settings.committee.filter(|_| never_caught_up || has_old_disk),
-            searched: 0,
-            has_missed_pin: false,
-        })
+        }
+    }
+
+    /// Whether it has all the blocks that its peers show, though it may doubt those or its own disk.
+    pub(crate) fn is_abreast(&self) -> bool {
+        self.is_abreast
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -105,8 +94,8 @@ impl Readiness {
 
     /// Judges the node afresh. It `is_informed` once it has been told how far the chain has come.
     pub(crate) fn judge(&mut self, around: &Around<'_>, is_informed: bool) -> Change {
-        let has_caught_up = self.has_caught_up(around, is_informed);
-        let ready = self.has_met_pin(around, has_caught_up) && has_caught_up;
+        self.is_abreast = self.has_caught_up(around, is_informed);
+        let ready = self.is_abreast && around.has_met_pin && (self.ready || !around.has_old_disk);
         let is_level = self.may_be_rolled_back && (ready || around.is_level());
         self.may_be_rolled_back &= !is_level;
         if ready == self.ready {
@@ -114,26 +103,8 @@ impl Readiness {
         }
         tracing::info!(ready, height = %around.chain.confirmed().block.height, "readiness has changed");
         (self.ready, self.goal) = (ready, None);
-        match ready {
-            true => Change::Ready { is_first: std::mem::take(&mut self.never_caught_up) },
-            false => Change::NotReady,
-        }
-    }
-
-    /// Whether the chain has had the trusted committee. If not, it says so once the node `has_caught_up`.
-    fn has_met_pin(&mut self, around: &Around<'_>, has_caught_up: bool) -> bool {
-        let epochs = around.chain.epochs().all();
-        let unseen = epochs.get(std::mem::replace(&mut self.searched, epochs.len())..);
-        self.pin.take_if(|pin| unseen.into_iter().flatten().any(|it| it.committee.hash() == *pin));
-        let Some(pin) = self.pin else { return true };
-        if has_caught_up && !std::mem::replace(&mut self.has_missed_pin, true) {
-            tracing::error!(
-                "the chain that this node's peers show has never had committee {pin}, so it serves nothing. \
-                 Check `chain.committee` in the settings. If that is right, the peers are behind or show a \
-                 false chain: list others in `peers.seeds`, and move the data folder aside"
-            );
-        }
-        false
+        self.never_caught_up &= !ready;
+        if ready { Change::Ready } else { Change::NotReady }
     }
 
     fn has_caught_up(&mut self, around: &Around<'_>, is_informed: bool) -> bool {
@@ -158,7 +129,6 @@ impl Readiness {
             && behind <= blocks_in(around.params, 500, 1)
             && reached(confirmed, around.base)
             && around.knows_its_inbox
-            && !around.has_old_disk
     }
 
     /// Whether the node takes forwarded transactions, and sends cancels on.
@@ -177,7 +147,7 @@ impl Readiness {
         let is_old = around.peers.links.values().any(|link| link.status.confirmed.0 > far);
         let is_copy = self.never_caught_up && !self.serves_stale;
         let is_restored = around.has_old_disk || is_copy || self.may_be_rolled_back;
-        !is_restored && self.pin.is_none() && (self.ready || height > Height::ZERO && !is_old)
+        !is_restored && around.has_met_pin && (self.ready || height > Height::ZERO && !is_old)
     }
 
     /// What a node that is fetching no state tells its clients.
@@ -216,9 +186,6 @@ pub(crate) enum Change {
     None,
     /// The node is not ready yet, but has been seen to be level.
     Level,
-    /// It `is_first` if a follower has never caught up on this disk before.
-    Ready {
-        is_first: bool,
-    },
+    Ready,
     NotReady,
 }

@@ -9,7 +9,7 @@ use crate::freshness::readiness::{self, Change};
 use crate::freshness::{Around, Pulses};
 use crate::pool::Mempool;
 use crate::wire::Reach;
-use crate::{Activity, JobKind, Peer, Pulse, Update};
+use crate::{Activity, JobKind, Peer, Place, Pulse, Update};
 
 impl Replica {
     pub(super) fn with_pulses(&mut self, work: impl FnOnce(&mut Pulses, &mut Around<'_>)) {
@@ -65,9 +65,16 @@ impl Replica {
             chain: &self.chain,
             is_fetching_state: self.syncer.is_fetching_state(),
             knows_its_inbox: self.mempool.knows_its_inbox(),
+            has_met_pin: self.pin.is_met(),
             base: self.port.committees.restart().map(|it| it.base),
             has_old_disk: self.has_old_disk(),
         }
+    }
+
+    /// Whether its upstream knows a later epoch. It then cannot read that one's certificates, and only seems level.
+    fn lacks_handovers(&self) -> bool {
+        let known = self.port.committees.latest().epoch();
+        self.peers.links.values().any(|it| it.gets == Place::Fed && it.status.epoch > known)
     }
 
     pub(super) fn judge_readiness(&mut self) {
@@ -75,35 +82,40 @@ impl Replica {
             Role::Producer(producer) => {
                 matches!(producer.consensus.standing(), Standing::Recovering | Standing::Voting)
             }
-            Role::Follower(follower) => follower.up_to_date && self.position().is_rooted(),
+            Role::Follower(follower) => {
+                follower.up_to_date
+                    && self.position().is_rooted()
+                    && (self.pin.is_settled() || !self.lacks_handovers())
+            }
         };
+        self.pin.review(&self.port.io(), &self.chain, self.readiness.is_abreast());
         let mut readiness = self.readiness;
         let change = readiness.judge(&self.around_readiness(), is_informed);
         self.readiness = readiness;
         self.port.pass_due |= change != Change::None;
-        if matches!(change, Change::Ready { .. } | Change::NotReady) {
+        if matches!(change, Change::Ready | Change::NotReady) {
             self.pulses.hurry();
             self.publish(Update::Ready(readiness.is_ready()));
         }
-        if let Change::Ready { is_first } = change {
+        if change == Change::Ready {
             if self.around_readiness().chain.confirmed().state.rules() == Rules::FOURTH {
                 tracing::warn!("{}", Rules::FAULTS_OF_FOURTH);
             }
             self.with_mempool(Mempool::sift_outbox);
-            if is_first {
-                let committee = self.chain.epochs().committee();
-                if self.config.settings.committee.is_none()
-                    && committee.size() < committee.roster().len()
-                {
-                    tracing::warn!(
-                        "producers have left this chain, and their keys could show a new node a false one. Compare \
-                         committee {} with an operator whom you trust, and set it as `chain.committee`",
-                        committee.hash()
-                    );
-                }
-                let disk = self.disk.clone();
-                self.port.io().run_detached(JobKind::Prune, move || Ok(note_caught_up(&*disk)?));
-            }
+        }
+        self.save_belief();
+    }
+
+    fn save_belief(&mut self) {
+        let (io, committees) = (&mut self.port.io(), self.succession.committees());
+        self.pin.keep(io, &self.chain, committees);
+        // From then on a follower's disk is sound, and it needs no pin.
+        if self.readiness.is_ready()
+            && self.pin.is_settled()
+            && std::mem::take(&mut self.owes_claim)
+        {
+            let disk = self.disk.clone();
+            io.run_detached(JobKind::Prune, move || Ok(note_caught_up(&*disk)?));
         }
     }
 

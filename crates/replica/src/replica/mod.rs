@@ -27,7 +27,7 @@ use marrowgate_archive::Archive;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
 use marrowgate_store::load_met;
-use marrowgate_store::trust::void_card;
+use marrowgate_store::trust::{Trust, judge_follower, void_card};
 use marrowgate_types::{Committees, Height, SharedEpochs};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -44,6 +44,7 @@ use crate::limits::heartbeat_ms;
 use crate::overlay::Feed;
 use crate::past::{GONE_BACK, Past};
 use crate::peers::{Heartbeat, Peers};
+use crate::pin::Pin;
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::{Producer, VotesSaved};
@@ -77,6 +78,9 @@ pub struct Replica {
     met: timelines::Met,
     syncer: Syncer,
     readiness: Readiness,
+    pin: Pin,
+    /// Whether this is a follower that has yet to save that it has caught up on this disk.
+    owes_claim: bool,
     health: Health,
     pulses: Pulses,
     timekeeper: Timekeeper,
@@ -115,7 +119,10 @@ impl Replica {
         });
         reads.check()?;
         let producer = producer.transpose()?;
-        let has_old_disk = producer.as_ref().is_some_and(Producer::has_old_disk);
+        let is_blank = match &producer {
+            Some(producer) => producer.consensus.is_behind(),
+            None => judge_follower(&*disk, &config.start(now))? != Trust::Sound,
+        };
         let height = tree.trunk.confirmed().block.height;
         let mempool = Mempool::open(&config, &epoch, me, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
@@ -124,11 +131,13 @@ impl Replica {
         let settings = &config.settings;
         let chain = Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes, settings);
         let mut replica = Self {
+            owes_claim: is_blank && producer.is_none(),
             role: match producer {
                 Some(producer) => Role::Producer(Box::new(producer)),
                 None => Role::Follower(Box::default()),
             },
-            readiness: Readiness::open(&*disk, &config, me, has_old_disk, now)?,
+            readiness: Readiness::new(&config, me, is_blank),
+            pin: Pin::open(&config, &committees, chain.epochs(), is_blank),
             succession,
             past,
             uses_followers: false,

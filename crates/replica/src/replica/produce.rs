@@ -56,7 +56,12 @@ impl Replica {
             let clocks = self.port.clocks;
             self.timekeeper.review(&self.port.io(), clocks, &self.chain, parent);
             self.read_time();
-            self.with_producer(Producer::pass).transpose()?;
+            let has_met_pin = self.pin.is_met();
+            self.with_producer(|producer, around| {
+                producer.consensus.set_doubts_chain(!has_met_pin);
+                producer.pass(around)
+            })
+            .transpose()?;
             if self.build().is_none() {
                 break;
             }

@@ -11,7 +11,7 @@ use crate::past::Past;
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
-use crate::succession::{Condition, moves_seats};
+use crate::succession::Condition;
 use crate::{Action, Activity, Halt, Peer, Place, Update};
 
 impl Replica {
@@ -87,7 +87,7 @@ impl Replica {
         }
         let is_finalizing = !self.stands_still() && confirmed.height <= ours.height.next();
         let needs_followers = self.is_stalled()
-            && (self.seeks_chain() || handovers.iter().any(|it| moves_seats(&it.decision.change)));
+            && (self.seeks_chain() || handovers.iter().any(|it| it.decision.change.moves_seats()));
         !is_finalizing
             && (from.producer().is_some()
                 || self.past == Past::Unknown && (has_seat || needs_followers))
@@ -98,6 +98,7 @@ impl Replica {
     pub(super) fn follow_changes(&mut self) -> Result<(), Halt> {
         self.succession.follow(&self.config, &self.chain.tree)?;
         let (epochs, committees) = (self.chain.epochs(), self.succession.committees());
+        self.pin.check(committees)?;
         let mark = |it: &Committees| (it.latest().epoch(), it.is_settled());
         let are_new = mark(committees) != mark(&self.port.committees);
         if are_new || !Arc::ptr_eq(epochs.current(), &self.port.epoch) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::trust::MarkPlace;
 use marrowgate_replica::{Config, Halt, Peer, Queue, Replica, Update, create_producer};
-use marrowgate_types::{BatchHash, BlockRef, Committee, Genesis, SecretKey, Timeline};
+use marrowgate_types::{BatchHash, BlockRef, Committee, Committees, Genesis, SecretKey, Timeline};
 use rand::RngExt;
 
 use super::line::Queues;
@@ -109,7 +109,7 @@ impl Node {
             let disk: Arc<dyn Disk> = Arc::new(disk.clone());
             create_producer(&disk, genesis).expect("the disk is new");
         }
-        let config = Config {
+        let mut config = Config {
             seeds: (0..setup.seeds).map(|at| at.to_string()).collect(),
             advertise: Some(identity.to_string()),
             settings: setup.settings.clone(),
@@ -120,6 +120,8 @@ impl Node {
             sign_votes: setup.signer.is_some(),
             ..Config::new(genesis.clone(), key, [0; 32])
         };
+        // No retired key forges a chain here, so the founders' hash is as good as a later one.
+        config.settings.committee = Some(Committees::new(genesis).latest().hash());
         Self {
             disk,
             marks: setup.has_marks.then(MemDisk::new),

@@ -1,41 +1,31 @@
 """A new node follows a chain that only a retired key has signed, and calls its payments final.
 
-The founder hands the chain to another producer, and leaves. Its whole machine is then rolled back,
-and goes on alone. A new node has the true genesis, and the founder as its seed. With --pinned it is given a
-recent committee to start from. With --control its seed is the present producer.
+The founder hands the chain to another producer, and leaves. Its whole machine is then rolled back, and goes
+on alone. A new node has the true genesis, and the founder as its seed. With --pinned it is given a recent
+committee to start from. Without one, it sees just what it would on a chain that has never changed. With
+--control its seed is the present producer.
 """
 
-import os
-import shutil
 import sys
-from pathlib import Path
 
-from harness.case import CONTROL, WORK, say, until, verdict
+from harness.case import CONTROL, say, until, verdict
 from harness.changing import Changing
-from harness.disks import roll_back, snapshot
+from harness.disks import MachineSnapshot
 from harness.operating import seat
 
 net, founder, successor = Changing(1, 1), 0, 1
 shop = net.payee("shop")
-marks = net.marks[founder] = WORK / "marks"
-net.kill(founder)
-shutil.copytree(Path(os.environ["XDG_STATE_HOME"], "marrowgate-marks"), marks)
-shutil.copytree(marks, WORK / "marks-then")
-files, mark = snapshot(net, founder), (net.home(founder) / "last-vote").read_bytes()
-net.start(founder)
-assert net.whole(founder)
+before = MachineSnapshot(net, founder)
 seat(net, [founder], successor)
 assert net.change("--remove", "node0", via=successor)
-committee = net.get("/v1/chain", successor)["committee"]
+committee, net.gives_pins = net.get("/v1/chain", successor)["committee"], False
 net.kill(founder)
 net.stop(successor)
-roll_back(net, founder, files)
-(net.home(founder) / "last-vote").write_bytes(mark)
-shutil.copytree(WORK / "marks-then", marks, dirs_exist_ok=True)
+before.roll_back()
 net.start(founder)
 assert net.ready(founder) == "ready", net.log(founder)
 net.json("transfer", shop, 5, "--id", "never-made")
-pin = [f'chain.committee="{committee}"'] * ("--pinned" in sys.argv)
+pin = [f'chain.committee="{committee}"'] * (CONTROL or "--pinned" in sys.argv)
 new = net.join(net.port + 2 * (successor if CONTROL else founder) + 1, *pin)
 if CONTROL:
     net.stop(founder)

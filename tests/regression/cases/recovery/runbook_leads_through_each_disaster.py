@@ -60,7 +60,7 @@ def lose_machines(*nodes: int) -> None:
         shutil.rmtree(net.home(i) / "data")
         shutil.rmtree(WORK / f"marks{i}", ignore_errors=True)
         for file in net.home(i).iterdir():
-            if file.name not in ("key.json", "genesis.json", "settings.toml", "timeline"):
+            if file.name not in ("key.json", "genesis.json", "settings.toml", "committee", "timeline"):
                 file.unlink()
 
 
