@@ -64,7 +64,7 @@ pub enum Checker {
     DoubleVote,
     /// An honest producer votes for no forged block, and against no lock of its own.
     VotingRules,
-    /// What a node has acknowledged becomes final, if its disk survives.
+    /// What a node has acknowledged, or stored alone, becomes final, if its disk survives.
     Acknowledged,
     /// A ready node serves no less than it has served before.
     Served,

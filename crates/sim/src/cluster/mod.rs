@@ -358,7 +358,10 @@ impl Cluster {
             Action::Run(job) => self.enqueue(at, job),
             Action::Answer { ticket, verdicts, .. } => {
                 let ids = self.asked.remove(&ticket).expect("a ticket is answered once");
-                let taken = ids.into_iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
+                // What a node has stored without a second holder must become final all the same.
+                let taken = ids.into_iter().zip(&verdicts).filter(|(_, verdict)| {
+                    matches!(verdict, Ok(()) | Err(Refusal::Unshared { .. }))
+                });
                 taken.for_each(|(id, _)| self.audit.acknowledged(at, id));
                 self.answers.insert(ticket, verdicts);
             }
