@@ -16,6 +16,7 @@ So did a damaged piece, since a poll speaks of whole files and pieces that are d
 
 **Fix.** The poll is gone, and the fetch itself decides. A segment is missing once every holder that claims it has answered with its pieces of some stripe, and those are too few.
 A holder that has read its files and found nothing sound answers with an empty list, which 0.5.0 can read. A busy one answers "nothing" as before, and that settles nothing.
+A producer asks every follower that claims the segment. The first try asked only those that it feeds, and so waited for ever for a leaver that had only a spare place there.
 A minute's patience was considered instead, and rejected: a slow holder would then have ended the wait for blocks that exist.
 
 **A second wrong count.** A producer that had kept its piece of discarded blocks struck them from its list only if it had seen them scarce in the same run, with every other producer heard.
