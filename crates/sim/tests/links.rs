@@ -36,6 +36,8 @@ struct Load {
     /// From submission to final.
     waits_ms: Vec<u64>,
     refused: usize,
+    /// Whether the door is cut off, and so stores transactions without acknowledging them.
+    is_cut_off: bool,
 }
 
 impl Load {
@@ -47,7 +49,7 @@ impl Load {
         cluster.run_ms(6_000).unwrap();
         assert!(cluster.views().all(|view| view.ready));
         let (nonce, unanswered, accepted, waits_ms, refused) = Default::default();
-        Self { cluster, door, nonce, unanswered, accepted, waits_ms, refused }
+        Self { cluster, door, nonce, unanswered, accepted, waits_ms, refused, is_cut_off: false }
     }
 
     fn transaction(&mut self, user: usize, action: Action) -> Transaction {
@@ -88,6 +90,9 @@ impl Load {
             for (id, verdict) in ids.into_iter().zip(cluster.answer(ticket).unwrap()) {
                 match verdict {
                     Ok(()) => self.accepted.push((sent_ms, id)),
+                    Err(Refusal::Unshared { .. }) if self.is_cut_off => {
+                        self.accepted.push((sent_ms, id))
+                    }
                     Err(Refusal::Full { .. }) => self.refused += 1,
                     Err(refusal) => panic!("{refusal}"),
                 }
@@ -243,6 +248,7 @@ fn a_follower_carries_the_ordinary_load_and_is_slowed_by_the_links_above_it() {
 fn what_a_cut_off_author_sealed_goes_out_once_on_its_return() {
     let mut load = Load::new(10, 0, THIN, 0);
     load.cluster.partition([0]);
+    load.is_cut_off = true;
     load.offer(2_000, 10_000);
     load.cluster.partition([]);
     let before = load.cluster.nodes[0].sent_bytes;
