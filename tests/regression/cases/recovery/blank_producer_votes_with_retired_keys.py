@@ -24,7 +24,10 @@ if not CONTROL:
         net.start(i)
 net.start(blank)
 assert net.reach(net.height(1) + 5, 1) and net.reach(net.height(1), blank), net.log(blank, 5)
-votes = until(lambda: net.metrics(blank).get("voting") == 1, 30 if CONTROL else 4)
+# Its own metric says nothing until it is ready. So the chain is left to depend on its votes.
+until(lambda: net.metrics(blank).get("voting") == 1, 30 if CONTROL else 3)
+net.kill(2)
+votes = net.reach(net.height(1) + 5, 1, 30 if CONTROL else 4)
 say(net.states(), net.log(blank, 3))
 assert votes if CONTROL else f"has never had committee {pin}" in net.whole_log(blank) or votes
 verdict(
