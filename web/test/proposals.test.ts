@@ -89,7 +89,8 @@ test("an abandoned import is called neither carried out nor revoked", async (t) 
   await net.send(await board.approval(pending ?? assert.fail(), ann.address));
   assert.ok(await board.unfinishedImport());
   const other = await sheetOf([...all.slice(0, 3), ["new", bob.address, 1]]);
-  const tab = await asAnn(t, await propose(own, "import", other, "--yes"));
+  const tab = await visit(t, browser, net.api);
+  await tab.open(...(await propose(own, "import", other, "--yes")));
   await tab.see("This replaces an import");
   await own.run("import", other, "--yes");
   assert.equal(Number((await found.summary()).members), 4);
