@@ -74,7 +74,7 @@ where a pool's leftovers go. The timeline is now set before them.
 
 The stories in `intentions.rs` had copied the command's withdrawal. Without it they failed on an upgrade, and now pass.
 
-It costs an officer their pending approvals when they cancel an unused nonce for another reason, such as a stuck payment. Every restart costs the board its pending approvals and a running upgrade.
+It costs an officer their pending approvals when they cancel an unused nonce for another reason, such as a stuck payment. Every restart costs the board its pending approvals. At first it ended a running upgrade too, which the simulator refused: that has been counted, and must land.
 
 A treasury's own approvals had the first hole in another form. One that was signed on lost blocks named a count of revocations from the future, and so outlived a `revoke` on the new timeline.
 Lapsing them all at a restart would have failed calls that a restore promises to keep. So that count now jumps to the clock, which a restart does not turn back. The count of cancels has no such cure yet.

@@ -81,7 +81,7 @@ impl Block {
         if is_callable != row.traits.is_callable {
             return refusal(BadUpgrade::ChangesCallable);
         }
-        if let Some(term) = self.world.term(contract)? {
+        if let Some(term) = self.world.term_across_restarts(contract)? {
             self.world.contract_mut(contract)?.board_log_mut().upgraded_in = Some(term);
         }
         Ok(Ok((new, input)))
@@ -109,7 +109,8 @@ impl Block {
     pub(super) fn has_outlived_its_term(&mut self, upgrade: &Prepaid) -> Result<bool> {
         let began_in =
             self.world.contract(upgrade.contract)?.board_log().and_then(|log| log.upgraded_in);
-        let is_in_term = began_in.is_some() && began_in == self.world.term(upgrade.contract)?;
+        let is_in_term =
+            began_in.is_some() && began_in == self.world.term_across_restarts(upgrade.contract)?;
         Ok(self.world.rulebook.has_terms && !is_in_term)
     }
 

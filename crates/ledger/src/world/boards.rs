@@ -185,6 +185,18 @@ impl World {
 
     /// The present term of a contract's authority, if it has one and the rules have terms.
     pub(crate) fn term(&mut self, contract: Address) -> Result<Option<Term>> {
+        let mut term = self.term_across_restarts(contract)?;
+        if let Some(Term { uncounted, .. }) = &mut term
+            && self.rulebook.has_conditions
+            && self.timeline != Timeline::FIRST
+        {
+            *uncounted = Some(Hash::of(&encode(&(*uncounted, self.timeline))));
+        }
+        Ok(term)
+    }
+
+    /// The same for an upgrade that has begun, which outlasts a restart as any running call does.
+    pub(crate) fn term_across_restarts(&mut self, contract: Address) -> Result<Option<Term>> {
         let holder = self.authority(contract)?.filter(|_| self.rulebook.has_terms);
         let Some(holder) = holder else { return Ok(None) };
         let (mut of_board, mut uncounted) = (Changes::default(), None);
@@ -196,9 +208,6 @@ impl World {
                 let Board { members, threshold, .. } = place.read(&row.storage)?;
                 uncounted = Some(Hash::of(&encode(&(members, threshold))));
             }
-        }
-        if self.rulebook.has_conditions && self.timeline != Timeline::FIRST {
-            uncounted = Some(Hash::of(&encode(&(uncounted, self.timeline))));
         }
         let of_holder = self.contracts.get(holder.0)?.map(ContractRow::handovers);
         let all = [self.contract(contract)?.handovers(), of_holder.unwrap_or_default(), of_board];
