@@ -548,27 +548,59 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::{BlockHash, Hash, ProducerId};
+    use marrowgate_types::{Address, BlockHash, Hash, Nonce, ProducerId};
 
     use super::*;
     use crate::book::tests::book;
 
-    #[test]
-    fn a_block_that_holds_a_refused_transaction_is_a_violation() {
-        let mut record = Record::new(&Params::default(), book(2), 1, 1, false, Timestamp(0));
-        let [refused, strangers] = [1, 2].map(|byte| TxId([byte; 32]));
-        record.give_up(refused);
+    fn record() -> Record {
+        Record::new(&Params::default(), book(2), 1, 1, false, Timestamp(0))
+    }
+
+    fn paid(id: TxId) -> Outcome {
         let (status, units, fee) = (TxStatus::Succeeded, Units::ZERO, Amount::ZERO);
-        let paid = |id| Outcome { id, status, r#final: true, units, fee, unverified: false };
+        Outcome { id, status, r#final: true, units, fee, unverified: false }
+    }
+
+    fn first_block(ids: &[TxId]) -> BlockOutcomes {
         let (height, hash, state_root) = (Height(1), BlockHash::ZERO, Hash::ZERO);
-        let block = BlockOutcomes {
+        BlockOutcomes {
             block: BlockSummary { height, hash, state_root, time: Timestamp(0) },
             producer: ProducerId(0),
             continuations: Vec::new(),
-            outcomes: vec![paid(strangers), paid(refused)],
+            outcomes: ids.iter().copied().map(paid).collect(),
             repeats: Vec::new(),
-        };
-        record.enter(0, &block, 0);
+        }
+    }
+
+    #[test]
+    fn what_a_member_is_told_must_match_the_final_block() {
+        let (mut record, ids) = (record(), [1, 2, 3, 4].map(|byte| TxId([byte; 32])));
+        for id in ids {
+            let effect = Effect::Transfer { from: 0, to: 1, amount: Amount(1), size: Units::ZERO };
+            record.send(id, 0, 0, effect, Told::NotYet);
+        }
+        record.enter(0, &first_block(&ids[..3]), 0);
+        // The truth, a wrong height, a wrong fee, and a transaction that the block does not hold.
+        let told =
+            ids.into_iter().zip([(1, 0), (2, 0), (1, 7), (1, 0)]).map(|(id, (height, fee))| {
+                let bare = TransactionInfo::bare(paid(id), Address([0; 32]), Nonce(0), Height(1));
+                let info = TransactionInfo {
+                    ended_height: Some(Height(height)),
+                    fee: Amount(fee),
+                    ..bare
+                };
+                record.answer(id, Some(&info), 0);
+                record.violations.count
+            });
+        assert_eq!(Vec::from_iter(told), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_block_that_holds_a_refused_transaction_is_a_violation() {
+        let (mut record, [refused, strangers]) = (record(), [1, 2].map(|byte| TxId([byte; 32])));
+        record.give_up(refused);
+        record.enter(0, &first_block(&[strangers, refused]), 0);
         assert_eq!(
             record.violations.examples,
             [format!("{refused} was refused, and block 1 holds it")]

@@ -221,8 +221,11 @@ impl fmt::Display for Report {
         if self.parked_calls > 0 {
             writeln!(f, "         {} calls were parked before they ran", self.parked_calls)?;
         }
-        let Self { read_p99_ms, reads_unanswered, .. } = self;
-        writeln!(f, "reads    p99 {read_p99_ms} ms, and {reads_unanswered} unanswered")?;
+        let Self { read_p99_ms, reads_unanswered, reads_unchecked, .. } = self;
+        writeln!(
+            f,
+            "reads    p99 {read_p99_ms} ms; {reads_unanswered} unanswered, {reads_unchecked} too old to check"
+        )?;
         writeln!(
             f,
             "blocks   {blocks}, at most {longest_block_gap_ms} ms apart; steps at most {longest_step_gap_blocks} blocks apart"

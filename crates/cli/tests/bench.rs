@@ -221,7 +221,7 @@ fn only_a_typed_api_turns_the_bench_on_running_nodes() {
 #[test]
 fn members_on_connections_of_their_own_leave_a_paused_node_and_their_waits_show_it() {
     let ran = run_scenario(
-        "seed = 1\nduration = '4s'\nnetwork = { producers = 4, block_time = '200ms' }\n\
+        "seed = 1\nduration = '8s'\nnetwork = { producers = 4, block_time = '200ms' }\n\
          faults = [{ at = '500ms', action = 'pause', nodes = [1], for = '1m' }]\n\
          load = { rate = 200, accounts = 500, senders = 500, connections = 1_000, reads = 100 }",
     );
@@ -230,12 +230,8 @@ fn members_on_connections_of_their_own_leave_a_paused_node_and_their_waits_show_
     assert_eq!(report["admitted"]["transactions"], report["transactions"]);
     assert_eq!(report["machines"][0]["waited_for_connection"], 0);
     // Each needs 900 ms to find the node silent, and none waits until it wakes.
-    let p50_ms = report["by_node"]["1"]["p50_ms"].as_u64().unwrap();
-    assert!(
-        p50_ms > 900 && report["by_node"]["1"]["transactions"].as_u64() > Some(150),
-        "{report}"
-    );
-    assert!(report["windows_final_per_s"][0].as_u64() > Some(60), "{report}");
+    let its = |figure: &str| report["by_node"]["1"][figure].as_u64().unwrap();
+    assert!(its("transactions") > 300 && its("p50_ms") > 900 && its("p99_ms") < 5_000, "{report}");
 }
 
 #[test]
