@@ -45,7 +45,8 @@ pub(super) struct Money {
     /// The code that each worker has, and that each open upgrade replaces and brings.
     codes: BTreeMap<Address, Hash>,
     upgrades: BTreeMap<TxId, (Hash, Hash)>,
-    /// Of each contract's open upgrades, the last to name a basis, unless another has since been ended or has landed.
+    /// Of each contract's open upgrades, the last to name a basis, unless another has since been ended or has landed,
+    /// or the chain was restarted.
     wanted: BTreeMap<Address, TxId>,
     are_upgradable: bool,
     pub(super) dividends: BTreeSet<String>,
@@ -97,6 +98,9 @@ impl Money {
         let large = block.transactions().filter(|it| it.size_bytes() > FREE_LOSER_BYTES);
         let large: BTreeMap<_, _> = large.map(|it| (it.id(), it.size_units())).collect();
         let mut paid = false;
+        if block.block.handover.as_ref().is_some_and(|it| it.restart().is_some()) {
+            self.wanted.clear();
+        }
         for receipt in &block.outcome.receipts {
             let id = receipt.id;
             self.accounts.count_fee(receipt)?;

@@ -123,7 +123,7 @@ fn the_contracts_do_what_the_docs_say() {
 fn one_officers_calls_may_arrive_in_any_order() {
     let world = World::new(Contracts::Current);
     let reached =
-        tell_all(seeds(0..60), |seed| Ok(begin(&world, seed).with_second_thoughts())).reached;
+        tell_all(seeds(0..240), |seed| Ok(begin(&world, seed).with_second_thoughts())).reached;
     for rule in [Rule::RevokedStaysSo, Rule::RevocationComesFirst] {
         for has_waited in [false, true] {
             assert!(reached.contains(&(rule, has_waited)), "none was decided by {rule:?}");
