@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use const_hex::{FromHex, FromHexError};
-use marrowgate_types::{Address, Amount, Hash, Height, TxId, Units};
+use marrowgate_types::{Address, Amount, Certificate, Hash, Height, TxId, Units};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -415,4 +415,20 @@ mod tests {
             assert!(from_value::<Bytes>(wrong.clone()).is_err(), "{wrong}");
         }
     }
+}
+
+/// What it takes to check one entry of a contract's storage against the genesis.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EntryProof {
+    /// The final height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The votes that make the block final, and with it the state root.
+    #[schema(value_type = schema::Certificate)]
+    pub certificate: Certificate,
+    /// The Merkle proof from that root to the entry, which it holds, in borsh.
+    #[schema(value_type = schema::Hex)]
+    pub proof: Bytes,
+    /// The handovers that lead from the genesis to the certificate's committee.
+    pub handovers: Vec<crate::HandoverProof>,
 }

@@ -33,8 +33,8 @@ pub use chain::{
 pub use changes::{ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
 pub use contract::{
     Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractEvents,
-    ContractInfo, Contracts, FunctionCost, LandedEvent, LineSummary, Lines, ReplacedCode,
-    Simulation, UpgradeApproval, Upgraders, View,
+    ContractInfo, Contracts, EntryProof, FunctionCost, LandedEvent, LineSummary, Lines,
+    ReplacedCode, Simulation, UpgradeApproval, Upgraders, View,
 };
 pub use event_id::{BadEventId, EventId};
 pub use freshness::{Beat, Demand, Health, header};

@@ -37,7 +37,7 @@ pub use events::Events;
 pub use funds::most_fees;
 pub use marrowgate_api as api;
 pub use members::{BadLink, Invitation};
-pub use proof::{Trusted, VerifiedBalance, verify_balance};
+pub use proof::{Trusted, VerifiedBalance, proven_entry, verify_balance, verify_final};
 pub use reads::NonceUse;
 pub use refusal::Refusal;
 pub use signer::{Signer, start_of_word, with_margin};

@@ -1,4 +1,4 @@
-//! Checking a balance without trusting the node.
+//! Checking a balance, or an entry of a contract's storage, without trusting the node.
 //!
 //! The genesis names the first producers, and each handover those who follow. Their certificate makes
 //! a state root final, and a Merkle proof leads from that root to the balance.
@@ -6,10 +6,10 @@
 
 use std::fmt::Display;
 
-use marrowgate_api::{BalanceProof, HandoverProof};
-use marrowgate_proof::{follow, proven_decision};
+use marrowgate_api::{BalanceProof, EntryProof, HandoverProof};
+use marrowgate_proof::{Entry, follow, proven_decision};
 use marrowgate_types::{
-    Address, Amount, Change, Committees, Genesis, Handover, Hash, Height, check_trust,
+    Address, Amount, Certificate, Change, Committees, Genesis, Handover, Hash, Height, check_trust,
 };
 
 use crate::{Client, Error, Result};
@@ -64,12 +64,8 @@ pub fn verify_balance<'a>(
     address: Address,
     trusted: impl Into<Trusted<'a>>,
 ) -> Result<VerifiedBalance> {
-    let (trusted, block) = (trusted.into(), claim.certificate.block);
-    let committees = claim.handovers.iter().try_fold(Committees::new(trusted.genesis), step)?;
-    let voters = committees.voters(&claim.certificate).map_err(invalid)?;
-    let so_far = committees.all()[..=voters.epoch() as usize].iter().map(|it| &**it);
-    check_trust(so_far, trusted.committee).map_err(invalid)?;
-    claim.certificate.verify_final(voters).map_err(invalid)?;
+    let block = claim.certificate.block;
+    verify_final(&claim.certificate, &claim.handovers, trusted.into())?;
     let proof: marrowgate_proof::BalanceProof = borsh::from_slice(&claim.proof).map_err(invalid)?;
     let balance = proof.verify(block.state_root, address).map_err(invalid)?;
     if (claim.address, claim.height, claim.balance) != (address, block.height, balance) {
@@ -78,7 +74,36 @@ pub fn verify_balance<'a>(
     Ok(VerifiedBalance { height: block.height, balance })
 }
 
+/// Checks that `certificate` makes its block final on the `trusted` chain.
+pub fn verify_final(
+    certificate: &Certificate,
+    handovers: &[HandoverProof],
+    trusted: Trusted<'_>,
+) -> Result<()> {
+    let committees = handovers.iter().try_fold(Committees::new(trusted.genesis), step)?;
+    let voters = committees.voters(certificate).map_err(invalid)?;
+    let so_far = committees.all()[..=voters.epoch() as usize].iter().map(|it| &**it);
+    check_trust(so_far, trusted.committee).map_err(invalid)?;
+    certificate.verify_final(voters).map_err(invalid)
+}
+
+/// What `claim` shows a contract to hold under `key`. Only [`verify_final`] tells whether its block is real.
+pub fn proven_entry(claim: &EntryProof, contract: Address, key: &[u8]) -> Result<Option<Entry>> {
+    let block = claim.certificate.block;
+    if claim.height != block.height {
+        return Err(invalid("it is about another block than the node claims"));
+    }
+    let proof: marrowgate_proof::EntryProof = borsh::from_slice(&claim.proof).map_err(invalid)?;
+    proof.verify(block.state_root, contract, key).map_err(invalid)
+}
+
 impl Client {
+    /// A final entry of a contract's storage with its proof, not yet checked.
+    pub async fn entry_proof(&self, contract: Address, key: &[u8]) -> Result<EntryProof> {
+        let key = String::from_iter(key.iter().map(|byte| format!("{byte:02x}")));
+        self.get(&format!("/v1/contracts/{contract}/proof?key={key}")).await
+    }
+
     /// An account's final balance with its proof, not yet checked.
     pub async fn balance_proof(&self, address: Address) -> Result<BalanceProof> {
         self.get(&format!("/v1/accounts/{address}/proof")).await

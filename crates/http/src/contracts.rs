@@ -2,11 +2,11 @@
 
 use marrowgate_api::limits::PAGE_ENTRIES;
 use marrowgate_api::{
-    Bytes, Code, Computations, ContractInfo, Contracts, ErrorCode, LineSummary, Lines,
+    Bytes, Code, Computations, ContractInfo, Contracts, EntryProof, ErrorCode, LineSummary, Lines,
     ReplacedCode, StoragePage, schema,
 };
-use marrowgate_ledger::{Contract, State};
-use marrowgate_types::Address;
+use marrowgate_ledger::{Contract, Limit, State};
+use marrowgate_types::{Address, encode};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -161,6 +161,35 @@ pub(super) struct Keys {
     /// The `next` of the page before.
     #[param(value_type = Option<schema::Hex>)]
     from: Option<Bytes>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Key {
+    /// The entry's key, which is empty by default.
+    #[serde(default)]
+    #[param(value_type = Option<schema::Hex>)]
+    key: Bytes,
+}
+
+/// One final entry of a contract's storage, as a Merkle proof and the certificate that makes its root final.
+#[utoipa::path(get, path = "/v1/contracts/{address}/proof",
+    params(("address" = schema::Address, Path), Key), responses((status = OK, body = EntryProof)))]
+pub(super) async fn entry_proof(
+    api: App,
+    Path(address): Path<Address>,
+    Query(Key { key }): Query<Key>,
+) -> Reply {
+    api.read(move |_, snapshot| {
+        Refused::unless_within(key.len(), Limit::KeyBytes.most(), "bytes in a key")?;
+        let (tip, state) = (&snapshot.finalized, &snapshot.finalized.state);
+        let certificate = state.storage_root(address)?.and(tip.certificate.as_deref().cloned());
+        let certificate = certificate.ok_or_else(|| no_contract(state, address))?;
+        let proof = Bytes(encode(&state.prove_entry(address, &key)?));
+        let handovers = super::changes::handovers(state)?;
+        Ok(json(&EntryProof { height: tip.block.height, certificate, proof, handovers }))
+    })
+    .await
 }
 
 /// A page of a contract's keys and values, in borsh. It runs no code, so it is far quicker than a view.

@@ -12,10 +12,20 @@ pub const ACCOUNTS: usize = 0;
 pub const CREDITS: usize = 1;
 /// That of the layers, by number.
 pub const LAYERS: usize = 2;
+/// That of the contracts, by address.
+pub const CONTRACTS: usize = 4;
 /// That of the facts about the chain, among them the decision that starts each epoch.
 pub const FACTS: usize = 9;
 /// That of the accounts whose addresses begin like an earlier account's. A state may lack this link.
 pub const NAMESAKES: usize = 10;
+
+/// The position of a contract's storage among the links of its row.
+pub const STORAGE: usize = 1;
+
+/// The key in a contract's storage of what it has set under `key`.
+pub fn entry_key(key: &[u8]) -> Vec<u8> {
+    [&[0], key].concat()
+}
 
 /// The key of an account's row among the [`NAMESAKES`].
 pub fn namesake_key(address: Address) -> [u8; 32] {

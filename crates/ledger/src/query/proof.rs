@@ -1,6 +1,6 @@
-//! Making the proof of a balance, which [`BalanceProof::verify`] checks.
+//! Making the proofs that [`BalanceProof::verify`] and [`EntryProof::verify`] check.
 
-use marrowgate_proof::{BalanceProof, layout};
+use marrowgate_proof::{BalanceProof, EntryProof, layout};
 use marrowgate_state::Proof;
 use marrowgate_types::Address;
 
@@ -13,6 +13,7 @@ const _: () = assert!(
     Link::Accounts as usize == layout::ACCOUNTS
         && Link::Credits as usize == layout::CREDITS
         && Link::Layers as usize == layout::LAYERS
+        && Link::Contracts as usize == layout::CONTRACTS
         && Link::Namesakes as usize == layout::NAMESAKES
 );
 
@@ -32,5 +33,15 @@ impl State {
             table(Link::Layers)?.prove(&parse_key(&key)?.1, &mut proof)?;
         }
         Ok(BalanceProof(proof))
+    }
+
+    /// A proof of what a contract has stored under `key`, or that it has nothing there.
+    pub fn prove_entry(&self, contract: Address, key: &[u8]) -> Result<EntryProof> {
+        let mut proof = Proof::default();
+        let root = self.tree().prove(ROOT_KEY, &mut proof)?.ok_or(Fault::Corrupt("root"))?;
+        if let Some(row) = root.tree(Link::Contracts as usize)?.prove(&contract.0, &mut proof)? {
+            row.tree(layout::STORAGE)?.prove(&layout::entry_key(key), &mut proof)?;
+        }
+        Ok(EntryProof(proof))
     }
 }
