@@ -9,17 +9,20 @@
 
 #![no_std]
 
+mod meetings;
 mod roll;
+mod secret;
 mod slates;
 mod votes;
 
 use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Basis, Count, Decision, Fate,
-    LastVote, MAX_CHOICES, MAX_ID_BYTES, MAX_QUESTION_BYTES, MAX_REPLACED, MAX_SEATS, Member,
-    NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Quorum, RecordDate, Slate, SlateChunk,
-    Standing, Tally, Who, check_label, skeleton,
+    Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Basis, CastVote, Count,
+    Decision, Digest, Fate, LastVote, MAX_CHOICES, MAX_ID_BYTES, MAX_QUESTION_BYTES, MAX_REPLACED,
+    MAX_SEATS, Meeting, Member, NO_UNPAID_RECOVERY, Opening, Proposal, ProposalId, Question,
+    Quorum, RecordDate, Round, SealedTally, Secrecy, SecretBallot, Slate, SlateChunk, Standing,
+    Tally, Who, check_label, skeleton,
 };
 use treasury_core::approvals::{Approvals, Proposals, require_no_cancel_meanwhile};
 use treasury_core::identity::Claim;
@@ -28,6 +31,7 @@ use treasury_core::record_dates::Record;
 use treasury_core::{Added, labels};
 
 use crate::roll::Roll;
+use crate::secret::{SEALED, SECRETS, SHARES};
 use crate::votes::{Replaces, Vote};
 
 // The officers' calls keep their places in line, so that a tally never passes a vote.
@@ -39,6 +43,8 @@ const MAX_INPUT_BYTES: usize = 3_450;
 /// An id, a choice and the votes that it replaces. Anyone may send a vote, so it must be short to decode.
 const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 4 + 8 * MAX_REPLACED;
 const MAX_MARKS_BYTES: usize = MAX_VOTE_BYTES + 3 + 2 * MAX_SEATS as usize;
+const MAX_SECRET_BYTES: usize = MAX_VOTE_BYTES + 3 + marrowgate_ballot::vote::MAX_BYTES;
+const NO_COUNTS: Tally = Tally { shares: Vec::new(), voters: Vec::new() };
 
 const REGISTER: Register = Register::NAMED;
 const PROPOSALS: Proposals<BallotAction> = Map::new(b'p');
@@ -67,6 +73,7 @@ struct Poll {
     closed: bool,
     /// How many choices a vote may mark, and how many candidates the slate has.
     election: Added<(u8, u16)>,
+    is_secret: Added<bool>,
 }
 
 impl Poll {
@@ -86,6 +93,20 @@ impl Poll {
     fn seats_and_choices(&self) -> (u8, u16) {
         let (seats, candidates) = self.election.0.unwrap_or((1, 0));
         (seats, candidates + u16::from(self.choices))
+    }
+
+    fn is_secret(&self) -> bool {
+        self.is_secret.0 == Some(true)
+    }
+
+    /// The ballot with this id, which fails the call unless it takes votes.
+    fn for_vote(id: &String) -> Self {
+        let poll = Self::of(id);
+        if !poll.takes_votes() {
+            require!(!poll.details().withdrawn, "the ballot was withdrawn");
+            fail!("the ballot is closed");
+        }
+        poll
     }
 
     fn takes_votes(&self) -> bool {
@@ -178,6 +199,36 @@ mod methods {
         take_vote(&ballot, marks, Replaces::Named(replaces));
     }
 
+    /// The same for a secret ballot, with a vote that is sealed on the terms of the view `secret`.
+    #[call(max_input = MAX_SECRET_BYTES, max_units = 12_000)]
+    fn cast_secret(ballot: String, vote: Vec<u8>, replaces: Vec<u64>) {
+        let poll = Poll::for_vote(&ballot);
+        let row = votes::record(&poll.roll(&ballot), Vec::new(), Replaces::Named(replaces));
+        secret::keep((&ballot, poll.number), poll.seats_and_choices(), &row, vote);
+    }
+
+    /// A trustee's message towards a meeting's key. Posting it again changes nothing.
+    #[call(max_input = MAX_INPUT_BYTES)]
+    fn trustee_post(meeting: String, round: Round, words: Vec<Digest>) {
+        meetings::post(meeting, round, words);
+    }
+
+    /// A trustee's shares of the decryption of a secret ballot's tally.
+    #[call(max_input = MAX_INPUT_BYTES, max_units = 24_000)]
+    fn post_shares(id: String, shares: Vec<Digest>) {
+        secret::take_shares(id, shares);
+    }
+
+    /// What the first trustees' shares, times these `factors`, open the tally to. Any trustee may send it.
+    #[call(max_input = MAX_INPUT_BYTES, max_units = 24_000)]
+    fn post_totals(id: String, factors: Vec<Digest>, totals: Vec<u64>) {
+        if let Some(sealed) = secret::take_totals(&id, &factors, totals) {
+            let poll = Poll::of(&id);
+            let (tally, result) = opening_of(&poll, &id).0.outcome(&sealed, &sealed.totals);
+            state_result(&poll, id, tally, result);
+        }
+    }
+
     /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn load_slate(slate: Slate, chunk: SlateChunk) {
@@ -201,12 +252,13 @@ mod methods {
         take_vote(&ballot, vec![choice.into()], Replaces::Before(Some(cast_ms)));
     }
 
-    /// The result is fixed once the ballot is closed, so one officer is enough.
+    /// The result is fixed once the ballot is closed, so one officer is enough. A secret ballot's votes are
+    /// only added, and its trustees then decrypt the sums.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn tally(id: String) -> Tally {
         let poll = Poll::of(&id);
         let ballot = poll.ballot();
-        if let Some(tally) = ballot.tally {
+        if let Some(tally) = ballot.tally.clone().or(SEALED.contains(&id).then_some(NO_COUNTS)) {
             return tally;
         }
         require!(!poll.takes_votes(), "the ballot is still open");
@@ -215,22 +267,37 @@ mod methods {
         require_no_cancel_meanwhile();
         let roll = poll.roll(&id);
         votes::drop_denied(&roll, ballot.height, poll.end_ms());
-        let (mut tally, turnout, abstained) = votes::count(&roll, poll.seats_and_choices());
-        let result = BallotResult::of(&details.rules, &tally, roll_of(&ballot), turnout, abstained);
-        if details.rules.slate.is_some() {
-            slates::save_counts(poll.number, &tally);
-            tally = Tally { shares: Vec::new(), voters: Vec::new() };
-        }
-        let ballot = Ballot { closed: true, tally: Some(tally.clone()), ..ballot };
-        save(poll.number, &ballot, &BallotDetails { result: Some(result), ..details });
-        let tallied = Tallied { id, tally };
-        emit(&tallied);
+        let tally = if poll.is_secret() {
+            let (opening, context) = opening_of(&poll, &id);
+            secret::tally(poll.number, &opening, context);
+            save(poll.number, &Ballot { closed: true, ..ballot }, &details);
+            NO_COUNTS
+        } else {
+            let (tally, turnout, abstained) = votes::count(&roll, poll.seats_and_choices());
+            let result =
+                BallotResult::of(&details.rules, &tally, roll_of(&ballot), turnout, abstained);
+            state_result(&poll, id.clone(), tally, result)
+        };
         if let Some(closed_ms) =
             poll.closes_ms.map(moved_deadline).filter(|&ms| Some(ms) != poll.closes_ms)
         {
             MOVED_DEADLINES.insert(&poll.number, &closed_ms);
-            emit(&DeadlineMoved { id: tallied.id, closed_ms });
+            emit(&DeadlineMoved { id, closed_ms });
         }
+        tally
+    }
+
+    /// Stores and announces a result. Gives the tally as the ballot has it.
+    fn state_result(poll: &Poll, id: String, mut tally: Tally, result: BallotResult) -> Tally {
+        let details = poll.details();
+        if details.rules.slate.is_some() {
+            slates::save_counts(poll.number, &tally);
+            tally = NO_COUNTS;
+        }
+        let ballot = Ballot { closed: true, tally: Some(tally.clone()), ..poll.ballot() };
+        save(poll.number, &ballot, &BallotDetails { result: Some(result), ..details });
+        let tallied = Tallied { id, tally };
+        emit(&tallied);
         tallied.tally
     }
 
@@ -296,10 +363,10 @@ mod methods {
         slates::names(slate, skip)
     }
 
-    /// What the member's vote marks, if one stands. An abstention marks nothing.
+    /// What the member's vote marks, if one stands and is not secret. An abstention marks nothing.
     #[view]
     fn marks(ballot: String, who: Who) -> Option<Vec<u16>> {
-        let poll = Poll::of(&ballot);
+        let poll = Some(Poll::of(&ballot)).filter(|it| !it.is_secret())?;
         let roll = poll.roll(&ballot);
         poll.vote_of(&roll, &roll.claim_of(&who).seat()?).map(Vote::marks)
     }
@@ -308,6 +375,45 @@ mod methods {
     #[view]
     fn corrections(ballot: String) -> u64 {
         votes::denied_since(Poll::of(&ballot).ballot().height).count() as u64
+    }
+
+    /// What a member needs to seal a vote, if the ballot is secret.
+    #[view]
+    fn secret(id: String) -> Option<SecretBallot> {
+        SECRETS.get(&id)
+    }
+
+    /// The hash of the member's secret vote, if one stands.
+    #[view]
+    fn tracker(ballot: String, who: Who) -> Option<Digest> {
+        let poll = Poll::of(&ballot);
+        let roll = poll.roll(&ballot);
+        let seat = roll.claim_of(&who).seat()?;
+        poll.vote_of(&roll, &seat).and(secret::tracker(poll.number, seat.0))
+    }
+
+    /// A page of a secret ballot's votes by their rows in its roll. An empty page is the end.
+    #[view]
+    fn cast_votes(id: String, after: Option<Address>) -> Vec<(Address, CastVote)> {
+        secret::page(Poll::of(&id).number, after)
+    }
+
+    /// The sums of a secret ballot, once it is tallied.
+    #[view]
+    fn sealed(id: String) -> Option<SealedTally> {
+        SEALED.get(&id)
+    }
+
+    /// What the trustee with this index has posted of their decryption.
+    #[view]
+    fn shares(id: String, trustee: u8) -> Option<Vec<Digest>> {
+        SHARES.get(&(id, trustee))
+    }
+
+    /// A meeting's trustees and their messages.
+    #[view]
+    fn meeting(id: String) -> Option<Meeting> {
+        meetings::find(&id)
     }
 
     /// A page of the ballots, oldest first. An empty page is the end.
@@ -367,11 +473,8 @@ fn officers_only() {
 }
 
 fn take_vote(ballot: &String, marks: Vec<u16>, replaces: Replaces) {
-    let poll = Poll::of(ballot);
-    if !poll.takes_votes() {
-        require!(!poll.details().withdrawn, "the ballot was withdrawn");
-        fail!("the ballot is closed");
-    }
+    let poll = Poll::for_vote(ballot);
+    require!(!poll.is_secret(), "this ballot is secret: vote with a program of 0.6.0 or later");
     let (seats, choices) = poll.seats_and_choices();
     require!(marks.len() <= seats.into(), "a vote in this ballot marks at most {seats}");
     require!(marks.is_sorted_by(|a, b| a < b), "a vote marks each choice once, in rising order");
@@ -381,10 +484,15 @@ fn take_vote(ballot: &String, marks: Vec<u16>, replaces: Replaces) {
 
 fn decide(action: BallotAction, basis: Option<Basis>, stands: Option<bool>) -> Decision<Ballot> {
     let done = match &action {
-        BallotAction::Open { id, question } => check_opening(id, question, &BallotRules::PLAIN),
+        BallotAction::Open { id, question } => {
+            check_opening(id, question, &BallotRules::PLAIN, None)
+        }
         BallotAction::OpenWith { id, question, rules } => {
             require!(*rules != BallotRules::PLAIN, "`Open` opens a ballot with the plain rules");
-            check_opening(id, question, rules)
+            check_opening(id, question, rules, None)
+        }
+        BallotAction::OpenSecret { id, question, rules, secrecy } => {
+            check_opening(id, question, rules, Some(secrecy))
         }
         BallotAction::Close { id } => {
             let poll = Poll::of(id);
@@ -413,12 +521,19 @@ fn decide(action: BallotAction, basis: Option<Basis>, stands: Option<bool>) -> D
 }
 
 /// Fails the call unless this ballot can be opened. Returns it if it has been.
-fn check_opening(id: &String, question: &Question, rules: &BallotRules) -> Option<Ballot> {
+fn check_opening(
+    id: &String,
+    question: &Question,
+    rules: &BallotRules,
+    secrecy: Option<&Secrecy>,
+) -> Option<Ballot> {
     if let Some(poll) = POLLS.get(id) {
         let (ballot, details) = (poll.ballot(), poll.details());
         require!(!details.withdrawn, "{id} was withdrawn: use a new id");
         require!(ballot.question == *question, "{id} asks another question: use a new id");
         require!(details.rules == *rules, "{id} has other rules or candidates: use a new id");
+        let is_as_secret = SECRETS.get(id).map(|it| it.secrecy).as_ref() == secrecy;
+        require!(is_as_secret, "{id} has other trustees, or none: use a new id");
         return Some(ballot);
     }
     if let Err(why) = check_label(id) {
@@ -442,6 +557,12 @@ fn check_opening(id: &String, question: &Question, rules: &BallotRules) -> Optio
     require!((1..=MAX_SEATS).contains(&rules.seats), "a ballot fills 1 to {MAX_SEATS} seats");
     require!(!matches!(rules.quorum, Quorum::Ppm(1_000_001..)), "a quorum is at most 100%");
     require!(closes_ms.is_none_or(|ms| ms > context().time_ms), "the deadline has already passed");
+    if let Some(secrecy) = secrecy.cloned() {
+        let (id, question) = (id.clone(), question.clone());
+        let summary = REGISTER.summary();
+        let roll = Count { members: summary.members, shares: summary.total_shares };
+        secret::prepare(&Opening { id, question, rules: *rules, secrecy, roll });
+    }
     None
 }
 
@@ -449,6 +570,13 @@ fn take(action: BallotAction, roll: Register) -> Ballot {
     match action {
         BallotAction::Open { id, question } => open(id, question, BallotRules::PLAIN, roll),
         BallotAction::OpenWith { id, question, rules } => open(id, question, rules, roll),
+        BallotAction::OpenSecret { id, question, rules, secrecy } => {
+            let summary = roll.summary();
+            let count = Count { members: summary.members, shares: summary.total_shares };
+            let opening = Opening { id, question, rules, secrecy, roll: count };
+            SECRETS.insert(&opening.id, &secret::prepare(&opening));
+            open(opening.id, opening.question, rules, roll)
+        }
         BallotAction::Close { id } => close(&id, false),
         BallotAction::Withdraw { id } => close(&id, true),
     }
@@ -475,6 +603,14 @@ fn close(id: &String, withdrawn: bool) -> Ballot {
     ballot
 }
 
+/// What a secret ballot was opened with, and the context that this gave it.
+fn opening_of(poll: &Poll, id: &String) -> (Opening, Digest) {
+    let SecretBallot { secrecy, context, .. } = SECRETS.get(id).expect("the ballot is secret");
+    let (ballot, rules) = (poll.ballot(), poll.details().rules);
+    let roll = roll_of(&ballot);
+    (Opening { id: ballot.id, question: ballot.question, rules, secrecy, roll }, context)
+}
+
 fn roll_of(ballot: &Ballot) -> Count {
     Count { members: ballot.members, shares: ballot.total_shares }
 }
@@ -484,7 +620,8 @@ fn save(number: u32, ballot: &Ballot, details: &BallotDetails) {
     let (choices, closes_ms, closed) = (choices.len() as u8, *closes_ms, ballot.closed);
     let BallotRules { seats, slate, .. } = details.rules;
     let election = Added(Some((seats, slate.map_or(0, |slate| slate.candidates))));
-    POLLS.insert(&ballot.id, &Poll { number, choices, closes_ms, closed, election });
+    let is_secret = Added(Some(SECRETS.contains(&ballot.id)));
+    POLLS.insert(&ballot.id, &Poll { number, choices, closes_ms, closed, election, is_secret });
     BALLOTS.insert(&number, ballot);
     DETAILS.insert(&number, details);
 }

@@ -98,6 +98,7 @@ pub(crate) fn drop_denied(roll: &Roll, height: u64, ended_ms: u64) {
             && of(roll, &seat).is_some_and(|it| it.is_denied(&seat, ended_ms))
         {
             VOTES.remove(&(roll.ballot, seat.0));
+            crate::secret::forget(roll.ballot, seat.0);
         }
     }
 }
@@ -120,8 +121,8 @@ pub(crate) fn any(ballot: u32) -> bool {
     VOTES.heads::<u8>().iter_under(&ballot).next().is_some()
 }
 
-/// Records the caller's vote.
-pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) {
+/// Records the caller's vote, and gives their row.
+pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) -> Seat {
     let (choice, marks) = match marks[..] {
         [only] if usize::from(only) < MAX_CHOICES => (only as u8, Added(None)),
         [] => (ABSTAINS, Added(None)),
@@ -146,6 +147,7 @@ pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) {
     let name = Added(Some(LastVote { nonce: origin.nonce, held_height: origin.held_height }));
     let key_end = Added(Some(key_end));
     VOTES.insert(&(roll.ballot, voter.0), &Vote { choice, cast, name, marks, key_end });
+    voter
 }
 
 /// The votes by choice, the turnout and the abstentions. This loop may span hundreds of blocks.

@@ -25,6 +25,7 @@ use treasury_core::layout::{
     BEFORE_RULES_4_MS, CASH_OUT_OFFER, Departure, FORMER, RECOVERY, Register, STAFF, STATED, TERM,
     TOTALS, Term,
 };
+use treasury_core::panels::{self, PANELS};
 use treasury_core::{Added, page};
 
 use crate::members::{Edit, NOT_BY_SHEET};
@@ -371,6 +372,7 @@ fn is_done(action: &RegisterAction) -> bool {
             daily::check_batch(batch);
         }
         RegisterAction::MoveShares(transfer) => return daily::is_transferred(transfer),
+        RegisterAction::AppointTrustees(panel) => return panels::is_appointed(panel),
         RegisterAction::OfferCashOuts { terms: None, .. } => {}
         RegisterAction::OfferCashOuts {
             terms: Some(CashOutTerms { currency, step, .. }), ..
@@ -445,6 +447,10 @@ fn take(action: RegisterAction) -> Summary {
         }
         RegisterAction::Batch(batch) => daily::make_batch(&batch, |_| ()),
         RegisterAction::MoveShares(transfer) => daily::transfer_shares(&transfer),
+        RegisterAction::AppointTrustees(panel) => {
+            PANELS.insert(&panel.id, &panel);
+            REGISTER.summary()
+        }
         RegisterAction::OfferCashOuts { terms, .. } => {
             CASH_OUT_OFFER.set(&(terms, REGISTER.cash_out_offer().1 + 1));
             REGISTER.summary()

@@ -89,7 +89,7 @@ impl Action for FundAction {
 
 impl Action for BallotAction {
     fn reads_members(&self) -> bool {
-        matches!(self, Self::Open { .. } | Self::OpenWith { .. })
+        matches!(self, Self::Open { .. } | Self::OpenWith { .. } | Self::OpenSecret { .. })
     }
 
     fn has_record_date(&self) -> bool {
@@ -105,6 +105,7 @@ impl Action for RegisterAction {
                 | Self::Recover(_)
                 | Self::Appoint { .. }
                 | Self::OfferCashOuts { .. }
+                | Self::AppointTrustees(_)
         )
     }
 
@@ -120,7 +121,7 @@ impl Action for RegisterAction {
             Self::MoveShares(transfer) => has_changed(&transfer.from) || has_changed(&transfer.to),
             Self::Appoint { address, after, .. } => register.post(address).appointments != *after,
             Self::OfferCashOuts { after, .. } => register.cash_out_offer().1 != *after,
-            Self::SetOfficers(_) | Self::Recover(_) => false,
+            Self::SetOfficers(_) | Self::Recover(_) | Self::AppointTrustees(_) => false,
         }
     }
 

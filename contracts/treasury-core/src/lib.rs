@@ -11,6 +11,7 @@ pub mod identity;
 pub mod labels;
 pub mod layout;
 mod paging;
+pub mod panels;
 pub mod past;
 pub mod payees;
 pub mod record_dates;

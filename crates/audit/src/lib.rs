@@ -12,6 +12,7 @@ mod promises;
 mod replay;
 mod report;
 mod rerun;
+mod secret_ballots;
 pub mod steps;
 mod treasuries;
 mod upgrades;
@@ -31,6 +32,7 @@ use marrowgate_types::{BadGenesis, BlockHash, Genesis, Height};
 pub use promises::Promises;
 pub use replay::Replay;
 pub use report::{Check, Report, Violation};
+pub use secret_ballots::SecretBallot;
 
 /// The blocks that are fetched while an earlier one runs.
 const BLOCKS_AHEAD: usize = 4;

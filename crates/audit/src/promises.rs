@@ -14,6 +14,7 @@ use super::dividends::{Dividend, Dividends};
 use super::lines::{Boards, Lines};
 use super::report::Findings;
 use super::rerun::Reruns;
+use super::secret_ballots::{SecretBallot, SecretBallots};
 use super::treasuries::Treasuries;
 use super::upgrades::Upgrades;
 use super::{Accounts, Check, Violation};
@@ -30,14 +31,27 @@ pub struct Promises {
     upgrades: Upgrades,
     treasuries: Treasuries,
     dividends: Dividends,
+    ballots: SecretBallots,
     pub(super) accounts: Option<Accounts>,
 }
 
 impl Promises {
     /// A checker for a chain that has `supply` in all, and no open call yet.
     pub fn new(supply: Amount) -> Self {
-        let (locks, paid, lines, reruns, upgrades, treasuries, dividends) = Default::default();
-        Self { supply, locks, paid, lines, reruns, upgrades, treasuries, dividends, accounts: None }
+        let (locks, paid, lines, reruns, upgrades, treasuries, dividends, ballots) =
+            Default::default();
+        Self {
+            supply,
+            locks,
+            paid,
+            lines,
+            reruns,
+            upgrades,
+            treasuries,
+            dividends,
+            ballots,
+            accounts: None,
+        }
     }
 
     /// Takes the next block, whose `transactions` led from `before` to `after` with `outcome`.
@@ -96,6 +110,7 @@ impl Promises {
         }
         let payments = self.treasuries.follow(&upgrades, outcome, after, &mut found)?;
         self.dividends.follow([before, after], transactions, outcome, &payments, &mut found)?;
+        self.ballots.follow((transactions, outcome), &mut self.treasuries, after, &mut found)?;
         Ok(found.list)
     }
 
@@ -118,6 +133,11 @@ impl Promises {
     /// The dividends that have landed, oldest first.
     pub fn dividends(&self) -> &[Dividend] {
         &self.dividends.list
+    }
+
+    /// The secret ballots that have been tallied, oldest first.
+    pub fn secret_ballots(&self) -> &[SecretBallot] {
+        &self.ballots.list
     }
 
     /// The funds that have made a payment which is not among those, since they or their registers have run other code.

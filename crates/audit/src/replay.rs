@@ -129,6 +129,7 @@ impl Replay {
         let (computations, computations_rerun) = self.promises.computations();
         let longest_step_gap = self.steps.longest_gap();
         let dividends = self.promises.dividends().to_vec();
+        self.report.secret_ballots = self.promises.secret_ballots().to_vec();
         self.report.unchecked_treasuries = self.promises.unchecked_treasuries();
         Ok(Report { computations, computations_rerun, longest_step_gap, dividends, ..self.report })
     }

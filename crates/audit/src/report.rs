@@ -5,7 +5,7 @@ use std::fmt;
 use marrowgate_types::{Address, BlockHash, Committee, Hash, Height};
 use serde::Serialize;
 
-use super::{Dividend, Span};
+use super::{Dividend, SecretBallot, Span};
 
 /// A report names this many violations, and only counts the rest.
 const MAX_FINDINGS: usize = 1_000;
@@ -37,6 +37,8 @@ pub enum Check {
     P7,
     /// A dividend pays each member their part, once.
     Dividend,
+    /// A secret ballot is tallied once, and counts only votes that were cast.
+    Ballot,
     /// A treasury's books and its members' totals, which the auditor has brought, are those of the replay.
     Books,
 }
@@ -81,7 +83,10 @@ pub struct Report {
     pub computations_rerun: u64,
     /// Every dividend of every treasury, oldest first.
     pub dividends: Vec<Dividend>,
-    /// The treasuries with payments that are not checked, because they have run code that is no release's.
+    /// Every secret ballot that has been tallied, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub secret_ballots: Vec<SecretBallot>,
+    /// The treasuries with payments or secret ballots that are not checked, because they have run code that is no release's.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unchecked_treasuries: Vec<Address>,
     /// What the books were checked for, if the auditor brought any.
@@ -109,6 +114,7 @@ impl Report {
             computations: 0,
             computations_rerun: 0,
             dividends: Vec::new(),
+            secret_ballots: Vec::new(),
             unchecked_treasuries: Vec::new(),
             books: None,
             committees: Vec::new(),

@@ -1,4 +1,4 @@
-//! Which contracts are treasuries whose word on a payment can be checked.
+//! Which contracts are treasuries whose word on a payment or a secret ballot can be checked.
 //!
 //! Any contract can announce a dividend, or forge a fund's storage and then become a fund by an
 //! upgrade. So a fund counts only while it and its register have never run any code but the project's.
@@ -7,30 +7,17 @@ use std::collections::BTreeSet;
 
 use marrowgate_ledger::{Outcome, Receipt, Result, State};
 use marrowgate_treasury::{Part, Payment};
-use marrowgate_types::{Address, Hash};
+use marrowgate_types::Address;
 
 use super::Check;
 use super::report::Findings;
 use super::upgrades::Upgrade;
 
-/// The modules of 0.4.0 and 0.5.0, which a chain keeps until it changes its rules. Those of earlier releases need
-/// no entry: the ledger replaces them as they are deployed, and in every state that is queried.
-const RELEASED: [(Part, &str); 4] = [
-    (Part::Register, "a2ad6c820f7f46e3b238b08f29f858aa6becdf3a45c9c06d09c36500d38fdd6f"),
-    (Part::Fund, "971dbef6d8db8c52391ede7f6ab77b70bd157ec9a4e6f97b34e59be0eb928a58"),
-    (Part::Register, "7e260ed33204f7b545a40d07bf2476258fd45d4c9d5ca4dc7ddd1f8fb48848f7"),
-    (Part::Fund, "ef240e640fa5b8fd96f13623b66222c84b455211c024d466fec4193143a74d97"),
-];
-
-fn is_module_of(part: Part, code: Hash) -> bool {
-    code == part.code_hash() || RELEASED.contains(&(part, &code.to_string()))
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Treasuries {
-    /// The contracts that have run a fund's or a register's module, and also other code.
+    /// The contracts that have run a treasury's module, and also other code.
     altered: BTreeSet<Address>,
-    /// The funds that have run other code, or announced a payment which could not be checked.
+    /// The funds that have run other code, and the contracts whose payment or secret tally could not be checked.
     pub(super) unchecked: BTreeSet<Address>,
 }
 
@@ -44,20 +31,20 @@ impl Treasuries {
         found: &mut Findings,
     ) -> Result<Vec<(Address, Payment)>> {
         for &Upgrade { contract, codes: [old, new] } in upgrades {
-            if [Part::Fund, Part::Register]
+            if [Part::Fund, Part::Register, Part::Ballots]
                 .into_iter()
-                .any(|it| is_module_of(it, old) != is_module_of(it, new))
+                .any(|it| it.is_released(old) != it.is_released(new))
             {
                 self.altered.insert(contract);
             }
-            if is_module_of(Part::Fund, old) && !is_module_of(Part::Fund, new) {
+            if Part::Fund.is_released(old) && !Part::Fund.is_released(new) {
                 self.unchecked.insert(contract);
             }
         }
         let mut payments = Vec::new();
         for call in outcome.receipts.iter().filter_map(Receipt::call) {
             let mut events = call.events.iter().filter(|it| it.name == "Paid").peekable();
-            if events.peek().is_some() && self.can_check(call.contract, after)? {
+            if events.peek().is_some() && self.can_check(Part::Fund, call.contract, after)? {
                 for event in events {
                     let payment = borsh::from_slice(&event.data).ok();
                     let unread = format_args!("a payment of {} cannot be read", call.contract);
@@ -69,16 +56,21 @@ impl Treasuries {
         Ok(payments)
     }
 
-    /// Whether a contract is a fund that can be checked. It notes one that cannot.
-    fn can_check(&mut self, address: Address, state: &State) -> Result<bool> {
+    /// Whether a contract is this part of a treasury, and can be checked. It notes one that cannot.
+    pub(super) fn can_check(
+        &mut self,
+        part: Part,
+        address: Address,
+        state: &State,
+    ) -> Result<bool> {
         if !self.altered.contains(&address) {
-            let fund = state.contract(address)?.filter(|it| is_module_of(Part::Fund, it.code_hash));
-            let Some(fund) = fund else { return Ok(false) };
-            if let [register] = fund.reads[..]
+            let own = state.contract(address)?.filter(|it| part.is_released(it.code_hash));
+            let Some(own) = own else { return Ok(false) };
+            if let [register] = own.reads[..]
                 && !self.altered.contains(&register)
                 && state
                     .contract(register)?
-                    .is_some_and(|it| is_module_of(Part::Register, it.code_hash))
+                    .is_some_and(|it| Part::Register.is_released(it.code_hash))
             {
                 return Ok(true);
             }

@@ -32,6 +32,8 @@ pub type Ciphertext = [Word; 2];
 
 /// The generator G.
 pub const BASE: Word = RISTRETTO_BASEPOINT_COMPRESSED.0;
+/// The greatest total that the search finds. That takes about a minute.
+pub const MAX_TOTAL: u64 = 1 << 48;
 /// The factor 1.
 pub const ONE: Word = factor_of(1);
 

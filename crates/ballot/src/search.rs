@@ -9,10 +9,8 @@ use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::traits::Identity;
 
 use crate::opening::Part;
-use crate::{Ciphertext, point, sum};
+use crate::{Ciphertext, MAX_TOTAL, point, sum};
 
-/// The greatest total that can be found. That takes about a minute.
-pub const MAX_TOTAL: u64 = 1 << 48;
 /// The table then takes about 140 MB.
 const MAX_BABY_STEPS: u64 = 1 << 22;
 /// Encoding this many points together shares one inversion among them.

@@ -144,6 +144,11 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Overrules any `--wait`.
+    pub(crate) fn wait_for_final(&mut self) {
+        self.args.wait = Until::Final;
+    }
+
     fn wait_until(&self, until: Until) -> Wait {
         let level = if until == Until::Final { Level::Final } else { Level::Confirmed };
         Wait { level, timeout: self.args.timeout }

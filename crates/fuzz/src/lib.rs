@@ -4,6 +4,7 @@
 //! targets run on seeded mutations in `cargo test`, and under libFuzzer through `crates/fuzz/run`.
 
 mod backup;
+mod ballots;
 mod chain;
 mod collections;
 mod restarts;
@@ -23,7 +24,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 18] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
     Target { name: "card", seeds: restarts::cards, check: restarts::check_card },
     Target { name: "restart", seeds: restarts::restarts, check: restarts::check_restart },
@@ -32,6 +33,10 @@ pub const TARGETS: [Target; 14] = [
     Target { name: "module", seeds: chain::modules, check: chain::check_module },
     Target { name: "collections", seeds: collections::modules, check: collections::check },
     Target { name: "thaw", seeds: chain::frozen_states, check: chain::check_thaw },
+    Target { name: "vote", seeds: ballots::votes, check: ballots::check_vote },
+    Target { name: "sum", seeds: ballots::sums, check: ballots::check_sum },
+    Target { name: "trustees", seeds: ballots::messages, check: ballots::check_messages },
+    Target { name: "record", seeds: ballots::records, check: ballots::check_record },
     Target { name: "file", seeds: storage::files, check: storage::check_file },
     Target { name: "log", seeds: storage::logs, check: storage::check_log },
     Target { name: "chunks", seeds: storage::chunks, check: storage::check_chunks },

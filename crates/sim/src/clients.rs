@@ -135,7 +135,7 @@ impl Clients {
             let officer = Setup::officer();
             let mut released =
                 RELEASED_TREASURY.into_iter().filter(|_| setup.rules < Rules::FOURTH);
-            let Ok(treasury) = Treasury::deploy(|action| {
+            let Ok(treasury) = Treasury::deploy_under(setup.rules, |action| {
                 let action = match (action, released.next()) {
                     (
                         Action::Deploy { reads, .. } | Action::DeployUpgradable { reads, .. },

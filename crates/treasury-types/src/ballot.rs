@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::{BallotRules, Member};
+use crate::{BallotRules, Member, Secrecy};
 
 /// The longest question.
 pub const MAX_QUESTION_BYTES: usize = 1024;
@@ -39,6 +39,8 @@ pub enum BallotAction {
     OpenWith { id: String, question: Question, rules: BallotRules },
     /// Ends one that is open and has no votes yet, with no result.
     Withdraw { id: String },
+    /// Opens one whose votes nobody can read.
+    OpenSecret { id: String, question: Question, rules: BallotRules, secrecy: Secrecy },
 }
 
 impl BallotAction {

@@ -18,6 +18,7 @@ mod payment;
 mod payment_name;
 mod pot;
 mod register;
+mod secret;
 mod skeleton;
 mod staff;
 mod terms;
@@ -53,6 +54,10 @@ pub use pot::{Pot, Pots};
 pub use register::{
     Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Stated,
     Summary, Who,
+};
+pub use secret::{
+    CastVote, Confirmation, MAX_TRUSTEES, Meeting, Opening, Panel, Round, SEALED_PREFIX,
+    SealedTally, Secrecy, SecretBallot, vote_context,
 };
 pub use skeleton::{skeleton, spaced_skeleton};
 pub use staff::{BEYOND_REGISTRAR, Post, Quota, Role};

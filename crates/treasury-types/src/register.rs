@@ -206,6 +206,8 @@ pub enum RegisterAction {
         /// How often they have been set so far, so that a late copy cannot undo a later decision.
         after: u32,
     },
+    /// Names the trustees of a meeting's secret ballots.
+    AppointTrustees(crate::Panel),
 }
 
 /// Money that was sent to the register and the ballots by mistake, and where it goes.

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use borsh::BorshSerialize;
 use marrowgate_treasury_types::MAX_AMENDMENTS;
-use marrowgate_types::{Action, Address, Amount, Call, Hash, Units, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, Units, encode};
 
 use crate::packing::chunk_units;
 use crate::{
@@ -15,6 +15,19 @@ use crate::{
 const REGISTER_CODE: &[u8] = include_bytes!("../wasm/register.wasm");
 const FUND_CODE: &[u8] = include_bytes!("../wasm/fund.wasm");
 const BALLOTS_CODE: &[u8] = include_bytes!("../wasm/ballots.wasm");
+/// Earlier rules lack the host functions of secret ballots. The move to rules 6 replaces this module.
+const BALLOTS_CODE_OF_RULES_5: &[u8] = include_bytes!("../wasm/ballots-0.5.0.wasm");
+
+/// The modules of 0.4.0 and 0.5.0, which a chain keeps until it changes its rules. Those of earlier releases need
+/// no entry: the ledger replaces them as they are deployed, and in every state that is queried.
+const RELEASED: [(Part, &str); 6] = [
+    (Part::Register, "a2ad6c820f7f46e3b238b08f29f858aa6becdf3a45c9c06d09c36500d38fdd6f"),
+    (Part::Fund, "971dbef6d8db8c52391ede7f6ab77b70bd157ec9a4e6f97b34e59be0eb928a58"),
+    (Part::Ballots, "fd3a88fb6c9239af5adf42a39024ca160afcdbbabb15f854654cb966de9e5cc4"),
+    (Part::Register, "7e260ed33204f7b545a40d07bf2476258fd45d4c9d5ca4dc7ddd1f8fb48848f7"),
+    (Part::Fund, "ef240e640fa5b8fd96f13623b66222c84b455211c024d466fec4193143a74d97"),
+    (Part::Ballots, "b62c12368ecbc9eea88adcfd7a68efcfc13dbff4b5a46c795575322b3f4341f4"),
+];
 
 /// The three contracts of a treasury.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +56,11 @@ impl Part {
             LazyLock::new(|| [FUND_CODE, REGISTER_CODE, BALLOTS_CODE].map(Hash::of));
         HASHES[self as usize]
     }
+
+    /// Whether a module with this hash is the project's own for it.
+    pub fn is_released(self, code_hash: Hash) -> bool {
+        code_hash == self.code_hash() || RELEASED.contains(&(self, &code_hash.to_string()))
+    }
 }
 
 pub(crate) fn call(
@@ -58,11 +76,20 @@ pub(crate) fn call(
 /// An approval that these build must get its basis from [`on`](crate::on) before it is signed.
 impl Treasury {
     /// Hands the three deployments to `deploy` in order, which returns each contract's address.
-    pub fn deploy<E>(mut deploy: impl FnMut(Action) -> Result<Address, E>) -> Result<Self, E> {
+    pub fn deploy<E>(deploy: impl FnMut(Action) -> Result<Address, E>) -> Result<Self, E> {
+        Self::deploy_under(Rules::CURRENT, deploy)
+    }
+
+    /// The same on a chain that runs these rules.
+    pub fn deploy_under<E>(
+        rules: Rules,
+        mut deploy: impl FnMut(Action) -> Result<Address, E>,
+    ) -> Result<Self, E> {
+        let ballots = if rules >= Rules::SIXTH { BALLOTS_CODE } else { BALLOTS_CODE_OF_RULES_5 };
         let mut deploy = |code: &[u8], reads| deploy(Action::Deploy { code: code.into(), reads });
         let register = deploy(REGISTER_CODE, vec![])?;
         let fund = deploy(FUND_CODE, vec![register])?;
-        Ok(Self { fund, register, ballots: deploy(BALLOTS_CODE, vec![register])? })
+        Ok(Self { fund, register, ballots: deploy(ballots, vec![register])? })
     }
 
     /// What the deployer sends once the contracts exist, in either order.

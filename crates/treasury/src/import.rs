@@ -225,7 +225,7 @@ async fn found_in_stages(
     stages: &[usize],
 ) -> Result<Treasury, Error> {
     let mut transactions = Vec::new();
-    let treasury = Treasury::deploy(|action| {
+    let treasury = Treasury::deploy_under(sender.client.chain().await?.rules, |action| {
         let action = action.upgradable();
         let transaction = sender.signer.sign(action)?;
         let contract = Address::of_contract(sender.signer.address(), transaction.body().nonce);

@@ -36,6 +36,7 @@ mod reader;
 mod respelling;
 mod review;
 mod roster;
+pub mod secret;
 pub mod sheet;
 mod sides;
 mod slate;

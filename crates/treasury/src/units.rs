@@ -4,7 +4,7 @@
 //! to be the last one, and simulating a payout takes as long as the payout. Tests hold each figure
 //! against the longest ids.
 
-use marrowgate_types::Units;
+use marrowgate_types::{Params, Units};
 
 use crate::{BallotRules, MAX_RETURNS, Order, PaymentKind, Prospect, RegisterAction};
 
@@ -122,4 +122,29 @@ pub fn amendment(changes: usize) -> Units {
 /// Closing a run of `count` cash-outs reads up to 256 of them, and a sum for every 256.
 pub(crate) fn bank_run(count: u64) -> Units {
     SHORT + Units((count.min(256) + count / 256) * PER_RETURN)
+}
+
+/// What a secret vote on these terms takes.
+pub(crate) fn secret_vote(terms: &marrowgate_ballot::vote::Terms) -> Units {
+    VOTE + Units(100 + 29 * terms.points() as u64)
+}
+
+/// The most that the tally of a secret ballot takes, in which so many `voters` have voted.
+pub fn secret_tally(rules: &BallotRules, choices: usize, voters: u64) -> Units {
+    let per_choice = if rules.by_shares { 58 } else { 34 };
+    // The last sums may have few votes.
+    PROPOSAL + Units((voters + 15).saturating_mul(12 + per_choice * choices as u64))
+}
+
+/// About how long a secret tally of so many units takes when it has the blocks to itself.
+pub fn tally_ms(units: Units, params: &Params) -> u64 {
+    /// However many units a block has, its time bounds it.
+    const MOST_UNITS_PER_MS: u64 = 400;
+    let per_block = params.block_units.0.min(MOST_UNITS_PER_MS * params.block_time_ms);
+    units.0.div_ceil(per_block.max(1)).saturating_mul(params.block_time_ms)
+}
+
+/// The most that checking a trustee's shares takes, or the totals.
+pub(crate) fn decryption(choices: usize) -> Units {
+    OPENING + Units(500 * choices as u64)
 }

@@ -58,7 +58,7 @@ async fn waiting_vote(
     ballot: &str,
     call: &OpenCall,
 ) -> Result<Option<LastVote>, Error> {
-    if !["cast_marks", "cast_vote", "vote", "cast"].contains(&&*call.method) {
+    if !["cast_marks", "cast_secret", "cast_vote", "vote", "cast"].contains(&&*call.method) {
         return Ok(None);
     }
     let client = reader.client();

@@ -109,7 +109,7 @@ fn describe(report: &Report, decimals: u8) -> Fields {
     };
     let unchecked = |it| {
         format!(
-            "what {it} has paid since it or its register first ran other code than a treasury's"
+            "what {it} has paid or tallied since it or its register first ran other code than a treasury's"
         )
     };
     let mut fields = Fields::default();
@@ -125,6 +125,15 @@ fn describe(report: &Report, decimals: u8) -> Fields {
         )
         .add_each("dividend", of_kind("dividend"))
         .add_each("list", of_kind("list"))
+        .add_each(
+            "secret ballot",
+            report.secret_ballots.iter().map(|it| {
+                format!(
+                    "{:?} of {}: {} votes, with the fingerprint {}",
+                    it.id, it.contract, it.votes, it.fingerprint
+                )
+            }),
+        )
         .add_each("unchecked", report.unchecked_treasuries.iter().map(unchecked))
         .add("violations", report.violations)
         .add_each("found", &report.findings);

@@ -72,6 +72,8 @@ pub(crate) enum Command {
     Contract(contract::Args),
     /// Keep a member register, pay dividends and hold ballots
     Treasury(Box<treasury::Args>),
+    /// Do a trustee's part in secret ballots: make the key, and decrypt the totals
+    Trustee(treasury::trustee::Args),
     /// Print the script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -102,6 +104,7 @@ impl Command {
             Command::Cancel(args) => block_on(cancel::run(args, global)),
             Command::TopUp(args) => block_on(top_up::run(args, global)),
             Command::Contract(args) => block_on_and_leave(contract::run(args, global)),
+            Command::Trustee(args) => block_on_and_leave(treasury::trustee::run(args, global)),
             Command::Treasury(args) => block_on_and_leave(treasury::run(*args, global)),
         }
     }

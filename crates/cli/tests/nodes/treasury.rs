@@ -10,6 +10,7 @@ mod lists;
 mod motions;
 mod reruns;
 mod safety;
+mod secret;
 mod year;
 
 use std::fmt::Write;

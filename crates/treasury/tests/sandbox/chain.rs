@@ -96,8 +96,9 @@ impl Chain {
 
     pub(crate) fn deployed_on(mut sandbox: Sandbox) -> Self {
         [ANN, BOB, CAT, STRANGER].into_iter().for_each(|who| sandbox.fund(who, WEALTH));
-        let Ok(treasury) =
-            Treasury::deploy(|action| Ok::<_, Infallible>(deploy(&mut sandbox, action)));
+        let Ok(treasury) = Treasury::deploy_under(sandbox.rules(), |action| {
+            Ok::<_, Infallible>(deploy(&mut sandbox, action))
+        });
         sandbox.fund(treasury.fund, WEALTH);
         Self { sandbox, treasury }
     }

@@ -27,6 +27,7 @@ fn every_method_refuses_a_stranger_within_one_step_whatever_the_input() {
                 (Kind::Call, "init") => "only the deployer",
                 (Kind::Call, "take_over_from_rules_3") => "only the ledger",
                 (Kind::Call, "vote" | "cast" | "cast_vote" | "cast_marks") => "",
+                (Kind::Call, "cast_secret" | "trustee_post" | "post_shares" | "post_totals") => "",
                 (Kind::Call, "cash_out" | "cancel_cash_out") => "",
                 (Kind::Call, _) => "only an officer",
                 (Kind::Migration, _) => "only an upgrade",

@@ -19,4 +19,5 @@ mod lists;
 mod load;
 mod moves;
 mod record_dates;
+mod secret;
 mod upgrade;

@@ -1,16 +1,17 @@
-//! `ballot`: open, vote, close, withdraw, tally and show.
+//! `ballot`: open, vote, close, withdraw, tally and show, in the open or in secret.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::secret::{self, SealedVote, Secrecy};
 use marrowgate_treasury::sheet::{Source, candidates};
 use marrowgate_treasury::{
-    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, Question, Quorum, SeenVotes, SlatePlan,
-    Tally, Terms, skeleton, units,
+    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, NOBODY, Question, Quorum, SeenVotes,
+    SlatePlan, Tally, Terms, Who, skeleton, units,
 };
-use marrowgate_types::Call;
+use marrowgate_types::{Call, Hash};
 
 use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
@@ -20,6 +21,7 @@ use super::pay::parse_percent;
 use super::sheet::{sender, with_progress};
 use super::table_file::{self, SkipRows};
 use super::trial::DryRun;
+use super::{ballot_record, trustee};
 use crate::{Global, ask, show};
 
 #[derive(clap::Args)]
@@ -44,7 +46,7 @@ enum Command {
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
         closes: Option<SystemTime>,
         #[command(flatten)]
-        counting: Counting,
+        counting: Box<Counting>,
     },
     /// Vote as a member, or change your vote
     Vote {
@@ -77,6 +79,12 @@ enum Command {
         #[arg(long, value_name = "NAME")]
         id: String,
     },
+    /// Print the record of a tallied secret ballot, from which anyone can check it
+    Export(ballot_record::Export),
+    /// Check such a record, with no node
+    Verify(ballot_record::Verify),
+    /// Show what a vote that you spoiled in the console would have said
+    Spoiled(ballot_record::CheckSpoiled),
 }
 
 #[derive(clap::Args)]
@@ -84,6 +92,16 @@ struct Counting {
     /// Give each member one vote [default: a vote weighs its member's shares]
     #[arg(long)]
     one_member_one_vote: bool,
+    /// Weigh each vote by its member's shares. A secret ballot needs this or --one-member-one-vote
+    #[arg(long, conflicts_with = "one_member_one_vote")]
+    by_shares: bool,
+    /// Keep the votes secret. The trustees of this meeting decrypt only the totals
+    #[arg(long, value_name = "MEETING")]
+    secret: Option<String>,
+    /// In a secret ballot by shares, count shares in whole lots of this many. Over 2^48 shares need it
+    #[arg(long, value_name = "N", requires_all = ["secret", "by_shares"])]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    vote_unit: Option<u64>,
     /// Who must vote or abstain for the result to stand: a number of members, or a percentage of all
     /// votes, such as 10%
     #[arg(long, value_name = "LEAST", value_parser = parse_quorum)]
@@ -143,7 +161,8 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 tokio::join!(Poll::find(reader, &id), SeenVotes::read(reader, &id, sender));
             let poll = poll?;
             let marks = marks_of(&poll, &choices)?;
-            eprintln!("note: anyone can see how you vote, under your member id");
+            let (seen, elapsed) = (seen?, Duration::from_millis(elapsed_ms(asked, asked_ms)?));
+            let (call, tracker) = vote_call(&desk, &poll, &marks, &seen.nonces()).await?;
             let voted = |(), notes: &mut Notes| {
                 match &poll.names(&marks)[..] {
                     [] => _ = notes.add("abstained", true),
@@ -151,8 +170,8 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                     several => _ = notes.text.add_each("choice", several),
                 }
                 notes.json.insert("marks".into(), poll.names(&marks).into());
+                tracker.into_iter().for_each(|it| _ = notes.add("tracker", it.to_string()));
             };
-            let (seen, elapsed) = (seen?, Duration::from_millis(elapsed_ms(asked, asked_ms)?));
             ensure!(
                 !seen.may_be_later(elapsed, Duration::from_millis(desk.books.params.block_time_ms)),
                 "nothing was sent: the node was slow, and you may have voted elsewhere meanwhile. To \
@@ -160,7 +179,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             );
             // The next vote can name this one only once a block holds it.
             desk.session.wait_for_a_block();
-            let sent = desk.run(desk.treasury.cast_marks(&id, &marks, &seen.nonces())).await?;
+            let sent = desk.run(call).await?;
             // Those are the words of a module that is pinned.
             if sent.failure.as_ref().is_some_and(|it| it.message.contains("the ballot was opened"))
             {
@@ -195,13 +214,39 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             let reader = read.open(global).await?.reader;
             Poll::find(&reader, &id).await?.describe(&reader).await?.print(global)
         }
+        Command::Export(args) => ballot_record::export(args, global).await,
+        Command::Verify(args) => ballot_record::verify(&args, global),
+        Command::Spoiled(args) => ballot_record::check_spoiled(args, global).await,
     }
 }
 
+/// The call that casts `marks`, and its tracker if the ballot is secret.
+async fn vote_call(
+    desk: &Desk<'_>,
+    poll: &Poll,
+    marks: &[u16],
+    replaces: &[u64],
+) -> anyhow::Result<(Call, Option<Hash>)> {
+    let (id, voter) = (&poll.ballot.id, Who::Address(desk.session.signer.address()));
+    let Some(secret) = &poll.secret else {
+        eprintln!("note: anyone can see how you vote, under your member id");
+        return Ok((desk.treasury.cast_marks(id, marks, replaces), None));
+    };
+    // The contract says better than this could why a key has no row.
+    let row = desk.books.reader.standing(id, &voter).await?.map_or(NOBODY, |it| it.member.address);
+    let ballot = (&secret.ballot, &poll.details.rules, poll.choices.len());
+    let vote = SealedVote::new(ballot, row, marks, &secret::random());
+    let vote =
+        vote.context("nothing was sent: the node shows a ballot for which no vote can be sealed")?;
+    Ok((desk.treasury.cast_secret(id, &vote, replaces), Some(vote.tracker())))
+}
+
 async fn tally(Books { reader, .. }: &Books, id: &str) -> anyhow::Result<Call> {
-    let Poll { ballot, details, .. } = Poll::find(reader, id).await?;
-    let max_units = units::tally_under(&details.rules, ballot.members)
-        + units::corrected_votes(reader.corrections(id).await?);
+    let Poll { ballot, details, choices, secret, .. } = Poll::find(reader, id).await?;
+    let max_units = match secret {
+        Some(_) => units::secret_tally(&details.rules, choices.len(), ballot.members),
+        None => units::tally_under(&details.rules, ballot.members),
+    } + units::corrected_votes(reader.corrections(id).await?);
     Ok(Call { max_units, ..reader.treasury().tally(id, ballot.members) })
 }
 
@@ -210,6 +255,35 @@ fn in_ms(time: SystemTime) -> anyhow::Result<u64> {
 }
 
 impl Counting {
+    /// What makes the ballot secret, if it is to be. It stops unless the ballot can be.
+    async fn secrecy(
+        &self,
+        books: &Books,
+        rules: &BallotRules,
+        choices: usize,
+    ) -> anyhow::Result<Option<Secrecy>> {
+        let Some(meeting) = self.secret.clone() else { return Ok(None) };
+        ensure!(
+            self.by_shares || self.one_member_one_vote,
+            "nothing was sent: a secret ballot needs --one-member-one-vote or --by-shares. Totals by shares \
+             can tell how a large holder voted, and among a few dozen members how each did"
+        );
+        ensure!(
+            choices <= secret::MAX_CHOICES.into(),
+            "nothing was sent: a secret ballot has at most {} choices",
+            secret::MAX_CHOICES
+        );
+        trustee::require_secret_ballots(books).await?;
+        secret::check_code(&books.reader).await?;
+        let (members, params) = (books.reader.summary().await?.members, &books.params);
+        let ms = units::tally_ms(units::secret_tally(rules, choices, members), params);
+        eprintln!(
+            "note: if all {members} members vote, the tally takes up to {}, and votes in other ballots wait for it",
+            show::duration(ms)
+        );
+        Ok(Some(Secrecy { meeting, vote_unit: self.vote_unit.unwrap_or(1) }))
+    }
+
     /// The candidates, if a file of them was given.
     fn candidates(&self) -> anyhow::Result<Option<Vec<String>>> {
         let Some(path) = &self.candidates else { return Ok(None) };
@@ -256,6 +330,7 @@ async fn open(
     }
     let choices = names.as_ref().map_or(question.choices.len().max(2), Vec::len);
     ensure!(usize::from(seats) <= choices, "nothing was sent: there are more seats than choices");
+    let secrecy = counting.secrecy(&desk.books, &rules, choices).await?;
     let is_new = reader.ballot(&id).await?.is_none();
     if let (true, Quorum::Members(least @ 1..)) = (is_new, quorum) {
         let members = reader.summary().await?.members;
@@ -282,7 +357,11 @@ async fn open(
         .await;
         uploaded.context("no ballot was opened, and the upload stopped: run the command again")?;
     }
-    decide(desk, desk.treasury.propose_to_ballots(&BallotAction::open(id, question, rules))).await
+    let action = match secrecy {
+        Some(secrecy) => BallotAction::OpenSecret { id, question, rules, secrecy },
+        None => BallotAction::open(id, question, rules),
+    };
+    decide(desk, desk.treasury.propose_to_ballots(&action)).await
 }
 
 /// The indexes of the choices that a member has named, in order.

@@ -2,10 +2,11 @@
 
 use anyhow::Context;
 use marrowgate_client::api::Level;
+use marrowgate_treasury::secret::{Opening, Panel, SealedTally, Secrecy, SecretBallot, Verified};
 use marrowgate_treasury::{
     Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Count, Quorum, Reader, Tally,
 };
-use marrowgate_types::Timestamp;
+use marrowgate_types::{Hash, Timestamp};
 use serde_json::json;
 
 use super::notes::Notes;
@@ -20,12 +21,49 @@ pub(super) struct Poll {
     /// Halts may have moved it from the question's.
     closes_ms: Option<u64>,
     pub(super) is_over: bool,
+    pub(super) secret: Option<Secret>,
+}
+
+/// What a secret ballot has beside that.
+pub(super) struct Secret {
+    pub(super) ballot: SecretBallot,
+    /// Its trustees and its sums, once it is tallied.
+    tally: Option<(Panel, SealedTally)>,
+}
+
+impl Secret {
+    async fn find(reader: &Reader, id: &str) -> anyhow::Result<Option<Self>> {
+        let Some(ballot) = reader.secret(id).await? else { return Ok(None) };
+        let tally = match reader.sealed(id).await? {
+            Some(sealed) => Some((reader.meeting(&ballot.secrecy.meeting).await?.panel, sealed)),
+            None => None,
+        };
+        Ok(Some(Self { ballot, tally }))
+    }
+
+    fn describe(&self, notes: &mut Notes) {
+        notes.text.add("secret", secrecy_in_words(&self.ballot.secrecy));
+        notes.json.insert("meeting".into(), json!(self.ballot.secrecy.meeting));
+        notes.json.insert("vote_unit".into(), self.ballot.secrecy.vote_unit.to_string().into());
+        if let Some((panel, sealed)) = &self.tally {
+            let by =
+                sealed.decrypted_by.iter().filter_map(|&at| panel.trustees.get(usize::from(at)));
+            notes.text.add_each("decrypted by", by.clone());
+            notes.json.insert("decrypted_by".into(), json!(Vec::from_iter(by)));
+            notes.json.insert("trustees_needed".into(), panel.threshold.into());
+            notes.add("fingerprint", Hash(sealed.statement()).to_string());
+        }
+    }
 }
 
 impl Poll {
     pub(super) async fn find(reader: &Reader, id: &str) -> anyhow::Result<Self> {
-        let (ballot, details, closes_ms) =
-            tokio::join!(reader.ballot(id), reader.details(id), reader.deadline(id));
+        let (ballot, details, closes_ms, secret) = tokio::join!(
+            reader.ballot(id),
+            reader.details(id),
+            reader.deadline(id),
+            Secret::find(reader, id)
+        );
         let ballot = ballot?.with_context(|| format!("the treasury has no ballot {id:?}"))?;
         let (details, mut closes_ms) = (details?, closes_ms?);
         let choices = reader.choices(&ballot.question, &details.rules).await?;
@@ -38,7 +76,20 @@ impl Poll {
             closes_ms = latest.deadline(id).await?.or(closes_ms);
             is_over = closes_ms < Some(tip.time.0);
         }
-        Ok(Self { ballot, details, choices, closes_ms, is_over })
+        Ok(Self { ballot, details, choices, closes_ms, is_over, secret: secret? })
+    }
+
+    /// As far as a record tells, which has neither its height nor any halt.
+    pub(super) fn of_record(record: &Verified) -> Self {
+        let Opening { id, question, rules, roll, .. } = record.head().opening.clone();
+        let (closes_ms, members, total_shares) = (question.closes_ms, roll.members, roll.shares);
+        let ballot =
+            Ballot { id, question, height: 0, members, total_shares, closed: true, tally: None };
+        let details =
+            BallotDetails { rules, withdrawn: false, result: record.outcome().map(|it| it.1) };
+        let tally = Some((record.head().panel.clone(), record.sealed().clone()));
+        let secret = Some(Secret { ballot: record.secret().clone(), tally });
+        Self { ballot, details, choices: record.choices().into(), closes_ms, is_over: true, secret }
     }
 
     /// How far it has come, in a few words.
@@ -46,6 +97,12 @@ impl Poll {
         match &self.details {
             BallotDetails { withdrawn: true, .. } => "withdrawn".into(),
             BallotDetails { result: Some(_), .. } => "tallied".into(),
+            _ if let Some(Secret { tally: Some((panel, sealed)), .. }) = &self.secret => {
+                match usize::from(panel.threshold).saturating_sub(sealed.decrypted_by.len()) {
+                    0 => "added up and decrypted: any trustee must run `trustee decrypt` again, to state the totals".into(),
+                    more => format!("added up, and still sealed: {more} more of the trustees must run `trustee decrypt`"),
+                }
+            }
             _ if self.is_over => "closed, and not tallied yet".into(),
             _ => format!("takes votes until {}", deadline(self.closes_ms)),
         }
@@ -56,6 +113,10 @@ impl Poll {
     }
 
     pub(super) async fn describe(&self, reader: &Reader) -> anyhow::Result<Notes> {
+        Ok(self.facts(reader.counts(&self.ballot.id).await?))
+    }
+
+    pub(super) fn facts(&self, counts: Option<Tally>) -> Notes {
         let (Self { ballot, details, choices, closes_ms, .. }, mut notes) =
             (self, Notes::default());
         notes.add("ballot", &*ballot.id).add("question", &*ballot.question.text);
@@ -76,29 +137,42 @@ impl Poll {
             ("seats".into(), details.rules.seats.into()),
             ("by_shares".into(), details.rules.by_shares.into()),
         ]);
-        match details.result.as_ref().zip(reader.counts(&ballot.id).await?) {
+        notes.json.insert("secret".into(), self.secret.is_some().into());
+        self.secret.iter().for_each(|it| it.describe(&mut notes));
+        match details.result.as_ref().zip(counts) {
             Some((result, tally)) => {
                 self.add_tally(&tally, &mut notes);
                 self.add_result(result, &mut notes);
             }
             None => _ = notes.text.add_each("choice", choices),
         }
-        Ok(notes)
+        notes
+    }
+
+    /// Whether the members and the shares behind a choice are known. A secret ballot tells only one.
+    fn known(&self) -> (bool, bool) {
+        let (is_open, by_shares) = (self.secret.is_none(), self.details.rules.by_shares);
+        (is_open || !by_shares, is_open || by_shares)
     }
 
     fn add_tally(&self, Tally { shares, voters }: &Tally, notes: &mut Notes) {
         let counts = voters.iter().zip(shares).map(|(&members, &shares)| Count { members, shares });
         let (mut rows, rules) =
             (Vec::from_iter(self.choices.iter().zip(counts)), self.details.rules);
+        let (has_members, has_shares) = self.known();
         let in_json = rows.iter().map(|(choice, Count { members, shares })| {
-            json!({ "choice": choice, "shares": shares.to_string(), "voters": members })
+            let (shares, members) =
+                (has_shares.then(|| shares.to_string()), has_members.then_some(members));
+            json!({ "choice": choice, "shares": shares, "voters": members })
         });
         notes.json.insert("tally".into(), in_json.collect());
         if rules.slate.is_some() {
             rows.sort_by_key(|(_, count)| std::cmp::Reverse(rules.weight(*count)));
         }
         for (choice, Count { members, shares }) in rows {
-            let votes = if rules.by_shares {
+            let votes = if !has_members {
+                format!("{shares} shares")
+            } else if rules.by_shares {
                 format!("{shares} shares (voters: {members})")
             } else {
                 format!("{members} vote{}", if members == 1 { "" } else { "s" })
@@ -108,14 +182,26 @@ impl Poll {
     }
 
     fn add_result(&self, result: &BallotResult, notes: &mut Notes) {
-        for (name, Count { members, shares }) in
-            [("turnout", result.turnout), ("abstained", result.abstained)]
-        {
-            let all = self.ballot.members;
-            notes.text.add(name, format_args!("{members} of {all} members, with {shares} shares"));
-            notes
-                .json
-                .insert(name.into(), json!({ "members": members, "shares": shares.to_string() }));
+        // With several seats, the totals of a secret ballot do not tell who marked nothing.
+        let of_abstained = if self.secret.is_some() && self.details.rules.seats > 1 {
+            (false, false)
+        } else {
+            self.known()
+        };
+        for (name, count, (has_members, has_shares)) in [
+            ("turnout", result.turnout, (true, true)),
+            ("abstained", result.abstained, of_abstained),
+        ] {
+            let (members, shares) = (
+                has_members.then_some(count.members),
+                has_shares.then(|| count.shares.to_string()),
+            );
+            let of_all = members.map(|it| format!("{it} of {} members", self.ballot.members));
+            let parts = Vec::from_iter(
+                of_all.into_iter().chain(shares.as_ref().map(|it| format!("{it} shares"))),
+            );
+            notes.text.add_each(name, (!parts.is_empty()).then(|| parts.join(", with ")));
+            notes.json.insert(name.into(), json!({ "members": members, "shares": shares }));
         }
         let (chosen, tied) = (self.names(&result.chosen), self.names(&result.tied));
         notes.text.add_each("chosen", &chosen).add_each("tied", &tied);
@@ -161,7 +247,8 @@ fn rules_in_words(BallotRules { by_shares, quorum, seats, .. }: &BallotRules) ->
 pub(super) fn summarise(action: &BallotAction) -> String {
     let (id, question, rules) = match action {
         BallotAction::Open { id, question } => (id, question, &BallotRules::PLAIN),
-        BallotAction::OpenWith { id, question, rules } => (id, question, rules),
+        BallotAction::OpenWith { id, question, rules }
+        | BallotAction::OpenSecret { id, question, rules, .. } => (id, question, rules),
         BallotAction::Close { id } => return format!("close ballot {id:?}"),
         BallotAction::Withdraw { id } => return format!("withdraw ballot {id:?}, with no result"),
     };
@@ -171,5 +258,20 @@ pub(super) fn summarise(action: &BallotAction) -> String {
     );
     let (text, until) = (&question.text, deadline(question.closes_ms));
     let words = format!("open ballot {id:?}: {text:?} {choices}, until {until}");
-    if *rules == BallotRules::PLAIN { words } else { format!("{words}; {}", rules_in_words(rules)) }
+    match action {
+        BallotAction::OpenSecret { secrecy, .. } => {
+            format!("{words}; {}; secret: {}", rules_in_words(rules), secrecy_in_words(secrecy))
+        }
+        _ if *rules == BallotRules::PLAIN => words,
+        _ => format!("{words}; {}", rules_in_words(rules)),
+    }
+}
+
+fn secrecy_in_words(Secrecy { meeting, vote_unit }: &Secrecy) -> String {
+    let words = format!("the trustees of {meeting:?} decrypt only the totals");
+    if *vote_unit > 1 {
+        format!("{words}, and shares count in whole lots of {vote_unit}")
+    } else {
+        words
+    }
 }

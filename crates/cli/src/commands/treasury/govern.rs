@@ -249,7 +249,10 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             desk.rehearse(&order, pay::approval(&desk.books, &order, Asked::Proposal(id)).await?)
                 .await
         }
-        Subject::Ballot(BallotAction::OpenWith { question, rules, .. }) if consent.dry_run => {
+        Subject::Ballot(
+            BallotAction::OpenWith { question, rules, .. }
+            | BallotAction::OpenSecret { question, rules, .. },
+        ) if consent.dry_run => {
             let choices = desk.books.reader.choices(&question, &rules).await?;
             notes.text.add_each("choice", &choices);
             notes.json.insert("choices".into(), choices.into());
@@ -554,6 +557,9 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
         }
         RegisterAction::Appoint { address, role, .. } => {
             (staff::in_words(address, role), Subject::Other(action))
+        }
+        RegisterAction::AppointTrustees(ref panel) => {
+            (super::trustee::in_words(panel), Subject::Other(action))
         }
         RegisterAction::Recover(recovery) => {
             (rescue::summarise(books, recovery), Subject::Recovery(recovery))

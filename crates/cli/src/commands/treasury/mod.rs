@@ -4,6 +4,7 @@ mod accounts;
 mod agenda;
 mod amend;
 mod ballot;
+mod ballot_record;
 mod ballot_words;
 mod bank;
 mod bank_doubts;
@@ -40,6 +41,7 @@ mod staff;
 mod stream;
 mod table_file;
 mod trial;
+pub(super) mod trustee;
 mod unclaimed;
 mod undo;
 mod year;
@@ -88,6 +90,8 @@ enum Command {
     Totals(year::Args),
     /// Open a ballot or an election, vote in it, close it and tally it
     Ballot(ballot::Args),
+    /// Appoint the trustees of secret ballots, or show how far they are
+    Trustees(trustee::BoardArgs),
     /// List what waits for more approvals
     Proposals(govern::Proposals),
     /// Approve another officer's proposal
@@ -155,6 +159,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Books(args) => year::books(args, global).await,
         Command::Totals(args) => year::totals(args, global).await,
         Command::Ballot(args) => ballot::run(args, global).await,
+        Command::Trustees(args) => trustee::run_for_board(args, global).await,
         Command::Proposals(args) => govern::proposals(args, global).await,
         Command::Approve(args) => govern::approve(args, global).await,
         Command::Revoke(args) => govern::revoke(args, global).await,

@@ -363,7 +363,12 @@ async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Res
         };
         let poll = Poll::find(&books.reader, &it.id).await?;
         let marks = books.reader.marks(&it.id, who).await?.map(|marks| poll.names(&marks));
+        let tracker =
+            if poll.secret.is_some() { books.reader.tracker(&it.id, who).await? } else { None };
         let (choice, vote) = match marks.as_deref() {
+            None if let Some(tracker) = tracker => {
+                (None, format!("voted in secret, with the tracker {tracker}"))
+            }
             None => (None, "no vote".into()),
             Some([]) => (None, "abstained".into()),
             Some([only]) => (Some(only), format!("voted {only:?}")),
@@ -376,7 +381,7 @@ async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Res
         notes.text.add("ballot", format_args!("{id}: weight {weight} of {total}, {vote}; {stage}"));
         lines.push(json!({
             "ballot": id, "weight": weight.to_string(), "total_shares": it.total_shares.to_string(),
-            "choice": choice, "marks": marks,
+            "choice": choice, "marks": marks, "tracker": tracker,
         }));
     }
     let count = lines.len();

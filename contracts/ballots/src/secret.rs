@@ -1,0 +1,172 @@
+//! Secret votes: checking each as it is cast, adding them in one tally, and checking its decryption.
+//!
+//! Which vote of a member stands is decided as in an open ballot, where a secret one looks like an abstention.
+//! A ballot's sums are written once, so trustees are never shown two tallies of it.
+
+use marrowgate_ballot::opening::{Arithmetic, Part, shares_hold, totals_hold};
+use marrowgate_ballot::vote::MAX_CHOICES;
+use marrowgate_ballot::{MAX_TOTAL, ONE, Term, Word, factor_of};
+use marrowgate_sdk::prelude::*;
+use marrowgate_sdk::{VoteTerms, origin, ristretto_sum, vote_check};
+use marrowgate_treasury_types::{
+    CastVote, Digest, MAX_PAGE, Meeting, Opening, SEALED_PREFIX, SealedTally, SecretBallot,
+    vote_context,
+};
+use treasury_core::layout::Seat;
+
+use crate::meetings;
+
+#[collection]
+pub(crate) const SECRETS: Map<String, SecretBallot> = Map::new(b'%');
+/// By the ballot's number and the member's address in its roll: their vote, and its ciphertexts.
+#[collection]
+const CAST: Map<(u32, Address), (CastVote, Vec<u8>)> = Map::new(b'&');
+#[collection]
+pub(crate) const SEALED: Map<String, SealedTally> = Map::new(SEALED_PREFIX);
+/// By a ballot's id and a trustee's index.
+#[collection]
+pub(crate) const SHARES: Map<(String, u8), Vec<Digest>> = Map::new(b')');
+
+/// So many votes fit one sum beside the total so far, by members and by shares.
+const VOTES_AT_ONCE: [usize; 2] = [15, 9];
+
+struct Host;
+
+impl Arithmetic for Host {
+    fn hash(bytes: &[u8]) -> Word {
+        hash(bytes)
+    }
+
+    fn sum(terms: &[Term]) -> Option<Word> {
+        ristretto_sum(terms)
+    }
+}
+
+/// What members will seal their votes with. It fails the call unless this ballot can be secret.
+pub(crate) fn prepare(opening: &Opening) -> SecretBallot {
+    let Opening { rules, secrecy, roll, .. } = opening;
+    let (meeting, choices) = (meetings::of(&secrecy.meeting), opening.choices());
+    let why = "the trustees have not made their key yet: each must run `trustee join` until it is";
+    let confirmed = meeting.confirmation().or_fail(why);
+    require!(choices <= MAX_CHOICES.into(), "a secret ballot has at most {MAX_CHOICES} choices");
+    require!(usize::from(rules.seats) <= choices, "there are more seats than choices");
+    if rules.by_shares {
+        let least = roll.shares.div_ceil(MAX_TOTAL.into()).max(1) as u64;
+        require!(secrecy.vote_unit >= least, "these shares need a --vote-unit of {least} or more");
+    } else {
+        require!(secrecy.vote_unit == 1, "only a vote by shares has a vote unit");
+    }
+    let context = opening.context(&context().contract, confirmed.transcript);
+    SecretBallot { secrecy: secrecy.clone(), key: *confirmed.key, context }
+}
+
+/// Checks and keeps the vote of a row of the ballot with this id and number.
+pub(crate) fn keep(
+    ballot: (&String, u32),
+    (seats, choices): (u8, u16),
+    row: &Seat,
+    mut vote: Vec<u8>,
+) {
+    let SecretBallot { key, context, .. } =
+        SECRETS.get(ballot.0).or_fail("this ballot is not secret");
+    let terms =
+        VoteTerms { key, context: vote_context(&context, &row.0), choices: choices as u8, seats };
+    require!(vote_check(&terms, &vote), "this is no valid vote of this member in this ballot");
+    let (tracker, held_height) = (hash(&vote), origin().held_height);
+    vote.truncate(size_of::<[Word; 2]>() * usize::from(choices));
+    CAST.insert(
+        &(ballot.1, row.0),
+        &(CastVote { tracker, shares: row.1.shares, held_height }, vote),
+    );
+}
+
+/// Removes a row's vote, which does not count.
+pub(crate) fn forget(ballot: u32, row: Address) {
+    CAST.remove(&(ballot, row));
+}
+
+pub(crate) fn tracker(ballot: u32, row: Address) -> Option<Digest> {
+    CAST.heads::<CastVote>().get(&(ballot, row)).map(|it| it.tracker)
+}
+
+/// A page of a ballot's votes by row, from the row after `after`.
+pub(crate) fn page(ballot: u32, after: Option<Address>) -> Vec<(Address, CastVote)> {
+    let all = CAST.heads::<CastVote>().iter_from(&(ballot, after.unwrap_or(Address([0; 32]))));
+    let own = all.take_while(|(key, _)| key.0 == ballot).filter(|(key, _)| Some(key.1) != after);
+    own.map(|(key, vote)| (key.1, vote)).take(MAX_PAGE as usize).collect()
+}
+
+/// Adds a ballot's votes times their weights. This loop may span thousands of blocks.
+pub(crate) fn tally(ballot: u32, opening: &Opening, context: Digest) {
+    let (mut sealed, at_once) =
+        (SealedTally::new(context), VOTES_AT_ONCE[usize::from(opening.rules.by_shares)]);
+    // For each point of a vote: the total so far, and then the terms that wait to be added.
+    let mut columns = vec![[[ONE, [0; 32]]; 1 + VOTES_AT_ONCE[0]]; 2 * opening.choices()];
+    let add = |columns: &mut [[Term; 1 + VOTES_AT_ONCE[0]]], waiting: usize| {
+        for column in columns {
+            column[0][1] = ristretto_sum(&column[..=waiting]).expect("each vote was checked");
+        }
+    };
+    let mut waiting = 0;
+    for ((_, row), (CastVote { tracker, shares, .. }, points)) in CAST.iter_under(&ballot) {
+        let weight = opening.weight(shares);
+        sealed.count(&row, &tracker, shares, weight);
+        waiting += 1;
+        let factor = factor_of(weight);
+        for (column, point) in columns.iter_mut().zip(points.as_chunks().0) {
+            column[waiting] = [factor, *point];
+        }
+        if waiting == at_once {
+            add(&mut columns, core::mem::take(&mut waiting));
+        }
+    }
+    add(&mut columns, waiting);
+    sealed.points = columns.iter().map(|column| column[0][1]).collect();
+    SEALED.insert(&opening.id, &sealed);
+}
+
+/// A ballot's meeting, the caller's index in it, and the tally.
+fn to_decrypt(id: &String) -> (Meeting, usize, SealedTally) {
+    let secret = SECRETS.get(id).or_fail("no secret ballot with this id has been opened");
+    let meeting = meetings::of(&secret.secrecy.meeting);
+    let index = meetings::caller_in(&meeting.panel);
+    (meeting, index, SEALED.get(id).or_fail("the ballot is not tallied yet"))
+}
+
+/// Takes the caller's shares, unless it has them or the totals.
+pub(crate) fn take_shares(id: String, shares: Vec<Digest>) {
+    let (meeting, index, mut sealed) = to_decrypt(&id);
+    let public = meeting.confirmation().expect("a ballot's key is made").publics[index];
+    let hold = shares_hold::<Host>(&sealed.statement(), &public, sealed.sums(), &shares);
+    require!(hold, "the shares of trustee {} are false", index + 1);
+    if sealed.totals.is_empty() && !sealed.decrypted_by.contains(&(index as u8)) {
+        sealed.decrypted_by.push(index as u8);
+        SEALED.insert(&id, &sealed);
+        SHARES.insert(&(id, index as u8), &shares);
+    }
+}
+
+/// Takes the totals, with a factor for each of the first trustees who have posted shares. Gives the tally,
+/// unless it had them already.
+pub(crate) fn take_totals(
+    id: &String,
+    factors: &[Digest],
+    totals: Vec<u64>,
+) -> Option<SealedTally> {
+    let (meeting, _, mut sealed) = to_decrypt(id);
+    let confirmed = meeting.confirmation().expect("a ballot's key is made");
+    let first = sealed.decrypted_by.get(..meeting.panel.threshold.into());
+    let first = first.or_fail("too few trustees have decrypted the tally");
+    let shares = Vec::from_iter(first.iter().filter_map(|&at| SHARES.get(&(id.clone(), at))));
+    let parts = first.iter().zip(factors).zip(&shares).map(|((&at, &factor), shares)| Part {
+        factor,
+        public: confirmed.publics[usize::from(at)],
+        shares,
+    });
+    let hold = totals_hold::<Host>(confirmed.key, sealed.sums(), &Vec::from_iter(parts), &totals);
+    require!(hold, "these are not the totals of the tally");
+    core::mem::replace(&mut sealed.totals, totals).is_empty().then(|| {
+        SEALED.insert(id, &sealed);
+        sealed
+    })
+}
