@@ -26,6 +26,7 @@ import {
   type RegisterSummary,
   type Row,
   recipientOf,
+  type Secrecy,
   type Treasury,
 } from "./treasury.ts";
 
@@ -61,11 +62,20 @@ export type RegisterAction =
   | { Batch: Batch }
   | { MoveShares: { id: string; from: string; to: string; shares: string } }
   | { Appoint: { address: Address; role: Role | null; after: number } }
-  | { OfferCashOuts: { terms: CashOutTerms | null; after: number } };
+  | { OfferCashOuts: { terms: CashOutTerms | null; after: number } }
+  | { AppointTrustees: { id: string; trustees: Address[]; threshold: number } };
 
 export type BallotAction =
   | { Open: { id: string; question: Ballot["question"] } }
   | { OpenWith: { id: string; question: Ballot["question"]; rules: BallotRules } }
+  | {
+      OpenSecret: {
+        id: string;
+        question: Ballot["question"];
+        rules: BallotRules;
+        secrecy: Secrecy;
+      };
+    }
   | { Close: { id: string } }
   | { Withdraw: { id: string } };
 

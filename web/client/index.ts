@@ -23,6 +23,7 @@ export { Key, type SigningKey } from "./key.ts";
 export { Invitation, MAX_MEMO_BYTES, memberAddress, memberNumber } from "./members.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";
 export { type SealedKey, sealedKeyIn, sealKey, unsealKey } from "./sealed.ts";
+export { Prover, type SealedVote } from "./secret.ts";
 export {
   encodeBody,
   FIRST_SALT,

@@ -2,7 +2,7 @@
 //
 // Integers of 64 bits or more are decimal strings, as in every contract's JSON.
 
-import type { Address, Amount, Level } from "./api.ts";
+import type { Address, Amount, Hex, Level } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract, PreparedCall } from "./contract.ts";
 import { Refused, WouldFail } from "./errors.ts";
@@ -179,6 +179,22 @@ export interface DetailedBallot extends Ballot {
   rules: BallotRules;
   withdrawn: boolean;
   result: BallotResult | null;
+  /** Null if anyone can read the votes. Otherwise the tally has only the measure that `rules` count by. */
+  secret: SecretBallot | null;
+}
+
+/** What a `Prover` seals a vote with. */
+export interface SecretBallot {
+  secrecy: Secrecy;
+  key: Hex;
+  context: Hex;
+}
+
+export interface Secrecy {
+  /** Its trustees decrypt the totals. */
+  meeting: string;
+  /** Shares count in whole lots of this many. */
+  vote_unit: string;
 }
 
 /** The indexes of the choices that a vote is for. An abstention has none. */
@@ -358,13 +374,14 @@ export class Treasury {
     const ballot = await this.ballot(id, level);
     if (!ballot) return null;
     // Read after the ballot, so that a tally never comes without its result.
-    const [details, tally] = await Promise.all([
-      this.ballotBox.view<Omit<DetailedBallot, keyof Ballot>>("details", { id }, level),
+    const [details, tally, secret] = await Promise.all([
+      this.ballotBox.view<Omit<DetailedBallot, keyof Ballot | "secret">>("details", { id }, level),
       ballot.tally && this.ballotBox.view<Ballot["tally"]>("counts", { id }, level),
+      this.#ofSecret<SecretBallot>("secret", { id }, level),
     ]);
     const { slate } = details.rules;
     const choices = slate ? await this.candidates(slate) : ballot.question.choices;
-    return { ...ballot, ...details, tally, question: { ...ballot.question, choices } };
+    return { ...ballot, ...details, tally, secret, question: { ...ballot.question, choices } };
   }
 
   /** A slate's names, as far as they have been uploaded. A whole slate is read only once. */
@@ -376,7 +393,18 @@ export class Treasury {
     return names;
   }
 
-  /** A member's whole vote, or null if they have cast none. */
+  /** Ballots of earlier releases lack these views. */
+  async #ofSecret<T>(view: string, args: object, level?: Level): Promise<T | null> {
+    const hasView = this.ballotBox.methods.some(({ name }) => name === view);
+    return hasView ? this.ballotBox.view<T | null>(view, args, level) : null;
+  }
+
+  /** The hash of a member's secret vote, or null if they have cast none. */
+  tracker(ballot: string, who: Who, level?: Level): Promise<Hex | null> {
+    return this.#ofSecret("tracker", { ballot, who }, level);
+  }
+
+  /** A member's whole vote, or null if they have cast none or it is secret. */
   marks(ballot: string, who: Who, level?: Level): Promise<Marks | null> {
     return this.ballotBox.view("marks", { ballot, who }, level);
   }
@@ -451,6 +479,17 @@ export class Treasury {
     return this.ballotBox.prepare(voter, "cast_marks", { ballot, marks, replaces });
   }
 
+  /** The same for a `vote` that a `Prover` has sealed. */
+  async prepareSecretVote(
+    voter: Address,
+    ballot: string,
+    vote: Hex,
+    replaces?: string[],
+  ): Promise<PreparedCall> {
+    replaces ??= await this.#earlierVotes(voter, ballot);
+    return this.ballotBox.prepare(voter, "cast_secret", { ballot, vote, replaces });
+  }
+
   /** A key's vote that stands, and then its latest that wait. */
   async seenVotes(voter: Address, ballot: string): Promise<SeenVote[]> {
     const waiting = await this.#waitingVotes(voter, ballot);
@@ -484,7 +523,8 @@ export class Treasury {
   async #waitingVotes(voter: Address, ballot: string): Promise<SeenVote[]> {
     const { calls, height } = await this.client.openCalls(voter);
     const box = this.ballotBox.info.address;
-    const isVote = (method: string) => ["cast_marks", "cast_vote", "vote", "cast"].includes(method);
+    const isVote = (method: string) =>
+      ["cast_marks", "cast_secret", "cast_vote", "vote", "cast"].includes(method);
     const read = calls
       .filter(({ contract, method }) => contract === box && isVote(method))
       .map(async ({ id, nonce }) => {

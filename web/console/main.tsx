@@ -123,7 +123,7 @@ function Page({ hash, home }: { hash: string; home: Balance | null }) {
     case "ballot":
       return (
         <InTreasury fund={subject}>
-          {(treasury) => <BallotPage treasury={treasury} id={id} />}
+          {(treasury) => <BallotPage treasury={treasury} id={id} spoiled={parts[2]} />}
         </InTreasury>
       );
   }

@@ -24,6 +24,7 @@ export const routes = {
   proposal: (fund: string, id: string) => to("proposal", fund, id),
   dividend: (fund: string, id: string) => to("dividend", fund, id),
   ballot: (fund: string, id: string) => to("ballot", fund, id),
+  spoiled: (fund: string, id: string, code: string) => to("ballot", fund, id, code),
 };
 
 /** A `%` that begins no escape stands for itself, as in a reference that someone has typed. */

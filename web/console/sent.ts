@@ -42,6 +42,8 @@ interface Note {
   amount?: Amount;
   /** The indexes of a vote's choices. Earlier releases stored a single one. */
   choice?: number | number[];
+  /** A secret vote has this in place of its choice, which is never stored. */
+  tracker?: Hex;
   /** Its final status, which a node that deletes old blocks would forget. */
   ended?: TransactionInfo;
   /** Why no node took it. */
@@ -114,7 +116,7 @@ type OnEnd = (ended: TransactionInfo) => void;
 export async function signAndSend(
   from: Address,
   action: Action,
-  about: Pick<Note, "subject" | "choice" | "name" | "link" | "time" | "amount">,
+  about: Pick<Note, "subject" | "choice" | "tracker" | "name" | "link" | "time" | "amount">,
   given: { key?: SigningKey; nonce?: number; maxPrice?: Amount; onEnd?: OnEnd } = {},
 ): Promise<void> {
   const chain = chainId(await node.genesis());

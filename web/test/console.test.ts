@@ -264,7 +264,7 @@ test("the console is served under a strict policy, and again only if it has chan
   const { headers } = await fetch(net.api);
   assert.match(
     headers.get("content-security-policy") ?? "",
-    /^default-src 'none'; script-src 'self';/,
+    /^default-src 'none'; script-src 'self' 'wasm-unsafe-eval';/,
   );
   const again = await fetch(net.api, { headers: { "if-none-match": headers.get("etag") ?? "" } });
   assert.equal(again.status, 304);

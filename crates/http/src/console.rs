@@ -2,6 +2,7 @@
 //!
 //! Its policy lets a page load and ask nothing but this node, run no inline script and turn no
 //! string into markup. So text from the chain could do no harm even if the console mishandled it.
+//! It may compile WebAssembly, which seals secret votes.
 
 use std::io::Read;
 use std::sync::{Arc, OnceLock};
@@ -17,18 +18,19 @@ use marrowgate_types::{Address, Hash};
 use serde::{Deserialize, Serialize};
 
 const POLICY: &str = concat!(
-    "default-src 'none'; script-src 'self'; style-src 'sha256-",
+    "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'sha256-",
     include_str!("../console/styles.sha256"),
     "'; img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; ",
     "frame-ancestors 'none'; require-trusted-types-for 'script'"
 );
 
 /// Each file's path, media type and content.
-const FILES: [(&str, &str, &str); 4] = [
-    ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
-    ("/console.js", "text/javascript; charset=utf-8", include_str!("../console/console.js")),
-    ("/decoder.js", "text/javascript; charset=utf-8", include_str!("../console/decoder.js")),
-    ("/icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
+const FILES: [(&str, &str, &[u8]); 5] = [
+    ("/", "text/html; charset=utf-8", include_bytes!("../console/index.html")),
+    ("/console.js", "text/javascript; charset=utf-8", include_bytes!("../console/console.js")),
+    ("/decoder.js", "text/javascript; charset=utf-8", include_bytes!("../console/decoder.js")),
+    ("/icon.svg", "image/svg+xml", include_bytes!("../console/icon.svg")),
+    ("/prover.wasm", "application/wasm", include_bytes!("../console/prover.wasm")),
 ];
 
 /// The script that a first view waits for. Brotli is too slow to run here, and saves a sixth more than gzip.
@@ -92,7 +94,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>(
 ) -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
         let content = match path {
-            "/" => page(content, currency, cooperative).into(),
+            "/" => page(&String::from_utf8_lossy(content), currency, cooperative).into(),
             _ => Bytes::from(content),
         };
         // It is weak, because it stands for every encoding.

@@ -141,7 +141,10 @@ function Rows({ board, proposal }: { board: Board; proposal: Proposal }) {
   const kind = proposal.part === "fund" && proposal.action.order.kind;
   if (typeof kind === "object" && "Returns" in kind)
     return <ReturnedRows board={board} hash={kind.Returns.hash} />;
-  const slate = "OpenWith" in proposal.action && proposal.action.OpenWith.rules.slate;
+  const { action } = proposal;
+  const slate =
+    ("OpenWith" in action && action.OpenWith.rules.slate) ||
+    ("OpenSecret" in action && action.OpenSecret.rules.slate);
   if (slate) return <CandidateRows board={board} slate={slate} />;
   if (proposal.part === "fund" && record) {
     return <PaymentRows board={board} order={proposal.action.order} members={record.members} />;

@@ -16,7 +16,7 @@ import {
   type Terms,
 } from "../../client/index.ts";
 import { CURRENCY, coins, count, counted, moment, period } from "../format.ts";
-import { quorum, weights } from "../parts/rules.ts";
+import { quorum, secrecy, weights } from "../parts/rules.ts";
 
 type Money = (amount: Amount) => string;
 
@@ -40,6 +40,9 @@ function ballotAction(action: BallotAction): string {
   if ("Close" in action) return `Close the ballot ${quoted(action.Close.id)}.`;
   if ("Withdraw" in action) {
     return `Withdraw the ballot ${quoted(action.Withdraw.id)}, so that it never has a result.`;
+  }
+  if ("OpenSecret" in action) {
+    return `${ballotAction({ OpenWith: action.OpenSecret })} ${secrecy(action.OpenSecret.secrecy)}`;
   }
   const { id, question, rules } =
     "Open" in action ? { ...action.Open, rules: null } : action.OpenWith;
@@ -100,6 +103,10 @@ function registerAction(action: RegisterAction, money: Money): string {
     return `Move ${counted(shares, "share")} from member ${quoted(from)} to member ${quoted(to)}, as the transfer ${quoted(id)}.`;
   }
   if ("Appoint" in action) return appointment(action.Appoint.address, action.Appoint.role);
+  if ("AppointTrustees" in action) {
+    const { id, trustees, threshold } = action.AppointTrustees;
+    return `Appoint ${trustees.join(", ")} as the trustees of the meeting ${quoted(id)}. Any ${threshold} of them together can decrypt its secret ballots.`;
+  }
   if ("OfferCashOuts" in action) {
     const { terms } = action.OfferCashOuts;
     if (!terms) return "Take no new cash-outs.";

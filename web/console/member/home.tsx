@@ -76,7 +76,10 @@ function OpenBallot(props: { treasury: Treasury; ballot: Ballot; member: Members
   const { treasury, ballot, member } = props;
   const who = { Address: member.account };
   const standing = useLoad(() => treasury.standing(ballot.id, who, "confirmed"), [ballot.id], SLOW);
-  const marks = useLoad(() => treasury.marks(ballot.id, who, "confirmed"), [ballot.id], SLOW);
+  const cast = async () =>
+    (await treasury.marks(ballot.id, who, "confirmed")) ??
+    treasury.tracker(ballot.id, who, "confirmed");
+  const vote = useLoad(cast, [ballot.id], SLOW);
   if (!useTiming(treasury, ballot)?.open || !standing.value) return null;
   return (
     <Card title="Open ballot">
@@ -84,7 +87,7 @@ function OpenBallot(props: { treasury: Treasury; ballot: Ballot; member: Members
         <Text>{ballot.question.text}</Text>
       </p>
       <a class="button" href={routes.ballot(treasury.address, ballot.id)}>
-        {marks.value ? "See or change your vote" : "Vote"}
+        {vote.value ? "See or change your vote" : "Vote"}
       </a>
     </Card>
   );

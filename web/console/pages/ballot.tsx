@@ -9,7 +9,8 @@ import { Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
 import { useActor, WhoseKey } from "../parts/member.tsx";
 import { Result } from "../parts/result.tsx";
-import { quorum, weights } from "../parts/rules.ts";
+import { quorum, secrecy, weights } from "../parts/rules.ts";
+import { Rebuilt } from "../parts/secret.tsx";
 import { asShown, Stage, useTiming } from "../parts/stage.tsx";
 import { Paged } from "../parts/table.tsx";
 import { Vote } from "../parts/vote.tsx";
@@ -34,7 +35,8 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBall
       )}
       {timing && !open && !ballot.tally && !ballot.withdrawn && (
         <Notice tone="plain">
-          Voting has ended. The result shows here once an officer has had it tallied.
+          Voting has ended. The result shows here once an officer has had it tallied
+          {ballot.secret && ", and the trustees have decrypted the totals"}.
         </Notice>
       )}
       <div class="pair">
@@ -75,7 +77,10 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBall
             </Fact>
             {ballot.rules.seats > 1 && <Fact name="Seats">{ballot.rules.seats}</Fact>}
             <Fact name="Quorum">{quorum(ballot.rules)}</Fact>
-            <Fact name="Votes">Public. A later vote replaces an earlier one.</Fact>
+            <Fact name="Votes">
+              <Text>{ballot.secret ? secrecy(ballot.secret.secrecy) : "Public."}</Text> A later vote
+              replaces an earlier one.
+            </Fact>
           </dl>
         </Card>
       </div>
@@ -89,7 +94,9 @@ async function find(treasury: Treasury, id: string) {
   return confirmed && asShown(confirmed, final);
 }
 
-export function BallotPage({ treasury, id }: { treasury: Treasury; id: string }) {
+/** With the code of a `spoiled` vote, it shows what that would have said. */
+export function BallotPage(props: { treasury: Treasury; id: string; spoiled?: string }) {
+  const { treasury, id, spoiled } = props;
   const ballot = useLoad(
     () => find(treasury, id),
     [id],
@@ -112,7 +119,15 @@ export function BallotPage({ treasury, id }: { treasury: Treasury; id: string })
         <Notice tone="warn">The opening of this ballot is not final yet.</Notice>
       )}
       <Loaded from={ballot}>
-        {(found) => (found ? <Opened treasury={treasury} ballot={found} /> : none)}
+        {(found) =>
+          !found ? (
+            none
+          ) : spoiled ? (
+            <Rebuilt ballot={found} code={spoiled} />
+          ) : (
+            <Opened treasury={treasury} ballot={found} />
+          )
+        }
       </Loaded>
     </>
   );

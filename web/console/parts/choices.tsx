@@ -13,8 +13,6 @@ interface Props {
   marks: Marks | null;
 }
 
-export const isSame = (one: Marks | null, other: Marks | null) => one?.join() === other?.join();
-
 export function Choice({ ballot, marks }: Props) {
   return (
     <strong>

@@ -26,8 +26,12 @@ export function Result({ ballot }: { ballot: DetailedBallot }) {
       </div>
       <Bar percent={percent(weight, cast)} label={`Part of the ${unit} that voted`} />
       <div class="soft">
-        {rules.by_shares && `${counted(`${weight}`, "share")}, of `}
-        {counted(tally.voters[index] ?? 0, "member")}
+        {[
+          rules.by_shares && counted(`${weight}`, "share"),
+          !(rules.by_shares && ballot.secret) && counted(tally.voters[index] ?? 0, "member"),
+        ]
+          .filter(Boolean)
+          .join(", of ")}
       </div>
     </div>
   );

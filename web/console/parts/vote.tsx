@@ -1,12 +1,13 @@
 // Casting a vote: choose, see the fee, sign here, and follow it until it is final.
 //
 // Three things are kept apart, and each names its choice: what is selected, what was signed, and
-// what the ballot has counted.
+// what the ballot has counted. In a secret ballot only the first has one, and the others a tracker.
 
 import { useEffect, useState } from "preact/hooks";
 import {
   type Address,
   type DetailedBallot,
+  type Hex,
   highestUnitPrice,
   MAX_REPLACED,
   type Marks,
@@ -14,6 +15,7 @@ import {
   maxPrice,
   memberNumber,
   messageOf,
+  type SealedVote,
   type Standing,
   type Treasury,
 } from "../../client/index.ts";
@@ -22,11 +24,12 @@ import { count, share } from "../format.ts";
 import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, isOver, signAndSend, useAttempts } from "../sent.ts";
 import { AccountLink, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
-import { Choice, Choices, isSame } from "./choices.tsx";
+import { Choice, Choices } from "./choices.tsx";
 import { Deliberate } from "./deliberate.tsx";
 import { Fee } from "./fee.tsx";
 import { WhoseKey } from "./member.tsx";
 import { Place } from "./progress.tsx";
+import { FindInRecord, Spoiled, Tracker, useSealed } from "./secret.tsx";
 
 const UNKNOWN =
   "It is unknown whether this key has a vote here, because 0.1.0 recorded too little. If you had another id or address when the ballot opened, ask your treasurer to link it to you.";
@@ -42,8 +45,26 @@ interface Props {
   open: boolean;
 }
 
-const marksOf = (attempt?: Attempt) =>
-  attempt?.choice === undefined ? null : [attempt.choice].flat();
+/** A vote's marks, or a secret one's tracker. */
+type Voted = Marks | Hex;
+
+const isSame = (one: Voted | null, other: Voted | null) => `${one}` === `${other}`;
+const marksOf = (attempt?: Attempt): Voted | null =>
+  attempt?.tracker ?? (attempt?.choice === undefined ? null : [attempt.choice].flat());
+
+/** What follows "Your vote". */
+function Which({ ballot, vote }: { ballot: DetailedBallot; vote: Voted | null }) {
+  return typeof vote === "string" ? (
+    <>
+      with the tracker <Tracker>{vote}</Tracker>
+    </>
+  ) : (
+    <>
+      for <Choice ballot={ballot} marks={vote} />
+    </>
+  );
+}
+
 const failure = ({ refusal, info }: Attempt) => refusal ?? info?.failure?.message;
 
 /**
@@ -70,7 +91,7 @@ function Outcome({
   const [link, trouble] = [<TransactionLink key={id} id={id} />, failure(attempt)];
   const yours = (
     <>
-      Your vote for <Choice ballot={ballot} marks={choice} />
+      Your vote <Which ballot={ballot} vote={choice} />
     </>
   );
   if (trouble !== undefined) {
@@ -124,22 +145,35 @@ interface CastProps extends Props {
   /** The nonces of the latest votes that this browser has signed, which no node may show yet. */
   signed: string[];
   /** The choice that was last signed or counted. */
-  cast: Marks | null;
+  cast: Voted | null;
+  /** The member's address in the ballot's roll. */
+  row: Address;
   /** Told why nothing was signed. This form goes at the deadline, and the reason must stay. */
   onTrouble: (reason: string | null) => void;
 }
 
-function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTrouble }: CastProps) {
+interface Selection {
+  choice: Marks | null;
+  turn: number;
+  spoiled?: SealedVote;
+}
+
+function Cast(props: CastProps) {
+  const { treasury, ballot, voter, row, subject, sending, signed, cast, onTrouble } = props;
   const [signing, setSigning] = useState(false);
   const busy = sending || signing;
-  const [choice, setChoice] = useState<Marks | null>(null);
+  // Each selection is sealed anew, so a vote that was spoiled is never the one that is signed.
+  const [{ choice, turn, spoiled }, select] = useState<Selection>({ choice: null, turn: 0 });
+  const setChoice = (choice: Marks | null, spoiled?: SealedVote) =>
+    select(({ turn }) => ({ choice, turn: turn + 1, spoiled }));
+  const { value: sealed, error: unsealed } = useSealed(ballot, row, choice, turn);
   const { terms, moving } = useChain();
   const isMember = memberNumber(voter) !== null;
   // The vote is made ready before the press, which then needs no answer from the node. So it names
   // no vote that was cast after the press.
   const quote = useLoad(
     async () => {
-      if (choice === null) return null;
+      if (choice === null || (ballot.secret && !sealed)) return null;
       const [seen, { balance }, { sponsorship }] = await Promise.all([
         treasury.seenVotes(voter, ballot.id),
         confirmed.account(voter),
@@ -148,12 +182,14 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
       const nonces = [...new Set([...signed, ...seen.map(({ nonce }) => nonce)])];
       const replaces = nonces.slice(0, MAX_REPLACED);
       return {
-        ...(await treasury.prepareVote(voter, ballot.id, choice, replaces)),
+        ...(await (sealed
+          ? treasury.prepareSecretVote(voter, ballot.id, sealed.vote, replaces)
+          : treasury.prepareVote(voter, ballot.id, choice, replaces))),
         balance,
         sponsorship,
       };
     },
-    [JSON.stringify(choice), ...signed],
+    [JSON.stringify(choice), sealed?.tracker, ...signed],
     SLOW,
   );
   const limit = maxPrice(terms);
@@ -170,7 +206,8 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
     onTrouble(null);
     setSigning(true);
     try {
-      await signAndSend(voter, quote.value.action, { subject, choice }, { maxPrice: limit });
+      const about = sealed ? { subject, tracker: sealed.tracker } : { subject, choice };
+      await signAndSend(voter, quote.value.action, about, { maxPrice: limit });
       setChoice(null);
     } catch (error) {
       onTrouble(messageOf(error));
@@ -186,7 +223,28 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
         </Deliberate>
         {fee && <Fee amount={fee} isSponsored={!!isSponsored} />}
       </div>
-      <p class="soft">Anyone can see how you vote, under your member id.</p>
+      <p class="soft">
+        {ballot.secret
+          ? "Your vote is encrypted on this device. Others can see that you voted, but not how."
+          : "Anyone can see how you vote, under your member id."}
+      </p>
+      {sealed && !signing && (
+        <>
+          <p>
+            Its tracker is <Tracker>{sealed.tracker}</Tracker>.
+          </p>
+          <p class="soft">
+            To test this device, spoil the vote in place of signing it. That shows its choice to
+            whoever sees the code, so test with any choice.
+          </p>
+          <div class="actions">
+            <button type="button" onClick={() => setChoice(null, sealed)}>
+              Spoil and check it
+            </button>
+          </div>
+        </>
+      )}
+      {spoiled && <Spoiled treasury={treasury} ballot={ballot} vote={spoiled} />}
       {signing && choice !== null && (
         <Notice tone="plain">
           Signing your vote for <Choice ballot={ballot} marks={choice} />…
@@ -197,9 +255,9 @@ function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTroub
           You have selected <Choice ballot={ballot} marks={choice} />, and have not signed it.
         </Notice>
       )}
-      {quote.error && (
+      {(unsealed ?? quote.error) && (
         <Notice tone="bad">
-          <Text>{quote.error}</Text>
+          <Text>{unsealed ?? quote.error ?? ""}</Text>
         </Notice>
       )}
       {affordable === false && (
@@ -240,11 +298,13 @@ export function Vote(props: Props) {
     // The line comes first, so that a vote which leaves it meanwhile is seen in one of the two.
     const waiting = (await node.contract(treasury.ballotBox.info.address))?.info.waiting ?? 0;
     const who = { Address: voter };
-    const final = (await treasury.ballot(ballot.id)) && (await treasury.marks(ballot.id, who));
+    const voted = (level?: "confirmed"): Promise<Voted | null> =>
+      treasury[ballot.secret ? "tracker" : "marks"](ballot.id, who, level);
+    const final = (await treasury.ballot(ballot.id)) && (await voted());
     // Read last, so that it is no older than the final one.
     const [standing, latest] = await Promise.all([
       treasury.standing(ballot.id, who, "confirmed"),
-      treasury.marks(ballot.id, who, "confirmed"),
+      voted("confirmed"),
     ]);
     const isUnknown = !standing && (await treasury.standingIsUnknown(ballot.id, who, "confirmed"));
     const isRetired = !standing && (await treasury.isRetired(voter));
@@ -266,8 +326,13 @@ export function Vote(props: Props) {
         <Weight ballot={ballot} member={member} />{" "}
         {counted !== null ? (
           <>
-            You voted <Choice ballot={ballot} marks={counted} />.{" "}
-            {settled && !ballot.tally && !!loaded.value?.waiting && CHANGE_MAY_BE_WAITING}
+            You voted{" "}
+            {typeof counted === "string" ? (
+              <Which ballot={ballot} vote={counted} />
+            ) : (
+              <Choice ballot={ballot} marks={counted} />
+            )}
+            . {settled && !ballot.tally && !!loaded.value?.waiting && CHANGE_MAY_BE_WAITING}
           </>
         ) : (
           settled &&
@@ -276,13 +341,15 @@ export function Vote(props: Props) {
         )}{" "}
         {settled && latest !== null && !isSame(latest, counted) && (
           <>
-            Your vote for <Choice ballot={ballot} marks={latest} /> is not final yet.
+            Your vote <Which ballot={ballot} vote={latest} /> is not final yet.
           </>
         )}
       </p>
+      {typeof counted === "string" && ballot.closed && <FindInRecord tracker={counted} />}
       {open && (
         <Cast
           {...props}
+          row={member.address}
           subject={subject}
           sending={attempts.some((it) => it.sending)}
           signed={attempts.flatMap(({ nonce }) => nonce ?? []).slice(-3)}
