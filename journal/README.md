@@ -113,6 +113,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [failover](failover.md) | How does the Rust client leave a node that has failed? |
 | [typescript-failover](typescript-failover.md) | How does the TypeScript client do so? |
 | [client-legs](client-legs.md) | Which of a client's round trips could be saved? |
+| [one-request-payments](one-request-payments.md) | How is a payment answered from its final block, and why do the clients still read the balance? |
+| [gateway](gateway.md) | How do members read their own accounts and nobody else's? |
 | [connections](connections.md) | How does the API serve more wallets than it has room for? |
 
 ## Consensus

@@ -17,10 +17,13 @@ pub struct BlockActivity {
     #[schema(value_type = u16)]
     pub producer: ProducerId,
     /// How many transactions it included.
+    #[serde(default)]
     pub transactions: u64,
     /// How many calls it put in a line.
+    #[serde(default)]
     pub parked: u64,
     /// How many steps it took.
+    #[serde(default)]
     pub steps: u64,
     /// From its time until this node had it final, by this node's clock. It is null if the block
     /// is not final yet, or was so before the node was ready.

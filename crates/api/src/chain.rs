@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::{Outcome, schema};
 
 /// How firmly the chain holds a block.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Level {
     /// A majority voted for it. No crash or partition undoes it, but lying producers can.
@@ -97,8 +97,10 @@ pub struct Status {
     #[schema(value_type = u64)]
     pub first_height: Height,
     /// How many nodes it is connected to.
+    #[serde(default)]
     pub peers: u64,
     /// How many transactions it has accepted that no confirmed block holds yet.
+    #[serde(default)]
     pub pending: u64,
 }
 
@@ -210,12 +212,15 @@ pub struct BlockInfo {
     pub r#final: bool,
     /// The transactions that it included, new and released, in order.
     #[schema(value_type = Vec<schema::Hex>)]
+    #[serde(default)]
     pub transactions: Vec<TxId>,
     /// The calls that it put in a line.
     #[schema(value_type = Vec<schema::Hex>)]
+    #[serde(default)]
     pub parked: Vec<TxId>,
     /// The steps that it took.
     #[schema(value_type = Vec<schema::Continuation>)]
+    #[serde(default)]
     pub continuations: Vec<Continuation>,
 }
 

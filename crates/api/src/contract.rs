@@ -62,6 +62,7 @@ pub struct ContractInfo {
     pub reads: Vec<Address>,
     /// Its balance.
     #[schema(value_type = schema::Amount)]
+    #[serde(default)]
     pub balance: Amount,
     /// Whether it has a live computation.
     pub locked: bool,

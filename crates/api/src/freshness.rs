@@ -18,6 +18,11 @@ pub mod header {
     pub const STALE: &str = "marrowgate-stale";
     /// In the reply to a submission, the fewest nodes that hold one of the accepted transactions.
     pub const HOLDERS: &str = "marrowgate-holders";
+    /// In a request to a gateway, the member's [pass](crate::Pass). A gateway asks for a new one by
+    /// naming this in `WWW-Authenticate`.
+    pub const PASS: &str = "marrowgate-pass";
+    /// In a gateway's reply, its clock, in milliseconds since 1970.
+    pub const TIME: &str = "marrowgate-time";
 }
 
 /// What a reply must rest on. A node waits a moment to meet this, and then refuses as `not_ready`.

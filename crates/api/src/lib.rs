@@ -13,6 +13,7 @@ mod event_id;
 mod freshness;
 pub mod limits;
 mod members;
+mod pass;
 mod problem;
 mod producers;
 pub mod schema;
@@ -42,6 +43,7 @@ pub use members::{
     AccountKeys, Claimed, Denial, Guardian, InvitationBatch, Invitations, MotionCount, MotionFate,
     MotionSearch, OpenMotion, WaitingChange,
 };
+pub use pass::{BadPass, Pass};
 pub use problem::{ErrorCode, Problem};
 pub use producers::{ProducerInfo, Producers, distinct_names};
 pub use statement::{AccountEntry, AccountHistory, Change, Reason};

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use marrowgate_api::{ErrorCode, Level};
-use marrowgate_types::{Genesis, Height};
+use marrowgate_api::{ErrorCode, GenesisInfo, Level};
+use marrowgate_types::Height;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
@@ -39,7 +39,7 @@ pub struct Client {
     pub(crate) allow_stale: bool,
     /// Whether it takes an answer from before it was made only if the node has marked that stale.
     pub(crate) requires_mark: bool,
-    pub(crate) genesis: Arc<OnceCell<Genesis>>,
+    pub(crate) genesis: Arc<OnceCell<GenesisInfo>>,
 }
 
 /// The pauses between tries of one request.

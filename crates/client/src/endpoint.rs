@@ -81,6 +81,10 @@ impl Endpoint {
         }
     }
 
+    pub(crate) fn origin(&self) -> String {
+        self.url.origin().ascii_serialization()
+    }
+
     pub(crate) fn is_secure(&self) -> bool {
         self.url.scheme() == "https"
     }
@@ -95,6 +99,11 @@ impl Endpoint {
         url.set_query((!parts.is_empty()).then(|| parts.join("&")).as_deref());
         url
     }
+}
+
+/// The scheme, host and port of `url`, as a browser writes them. A pass names its gateway so.
+pub fn origin_of(url: &str) -> Option<String> {
+    Some(Endpoint::parse(url).ok()?.origin())
 }
 
 impl fmt::Debug for Endpoint {

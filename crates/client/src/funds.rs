@@ -90,7 +90,7 @@ impl Client {
     }
 
     async fn find_shortage(&self, transaction: &Transaction) -> Result<Option<Problem>> {
-        let (body, genesis) = (transaction.body(), self.genesis().await?);
+        let (body, chain) = (transaction.body(), self.chain_id().await?);
         let (sender, nonce) = (body.sender, body.nonce);
         // What a sponsor would pay, why no more, and whether the key may not sign.
         let keys = async |demand: &str| {
@@ -103,7 +103,7 @@ impl Client {
         let cost = |unit_price, nonce_units, sponsorship| {
             cost(transaction, unit_price, nonce_units, sponsorship).unwrap_or(Amount(u128::MAX))
         };
-        if body.chain != genesis.chain() {
+        if body.chain != chain {
             return Ok(None);
         }
         // Every sender waits for this first look, so it is one round trip unless a block has come.

@@ -10,6 +10,7 @@ use marrowgate_types::{
     Action, Address, ChainId, Claim, Hash, KeyChange, SecretKey, Signature, encode, invitation,
 };
 
+use crate::pass::Credential;
 use crate::{Client, Result, Signer};
 
 /// What stands between the console's address and the secret. A browser sends no fragment to a server.
@@ -86,6 +87,12 @@ impl FromStr for Invitation {
 }
 
 impl Client {
+    /// [Signs in](Self::sign_in) with an invitation, which shows its account until that is claimed.
+    pub fn sign_in_invited(&self, it: &Invitation) {
+        let (key, invitation) = (it.one_time_key.clone(), Some((it.inviter, it.signature)));
+        self.nodes.passes.add(Credential { account: it.account, key, invitation });
+    }
+
     /// The keys of a member's account. With an `inviter`, also whether its invitation can claim it.
     pub async fn account_keys(
         &self,

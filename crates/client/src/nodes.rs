@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::acknowledged::Acknowledged;
 use crate::endpoint::Endpoint;
+use crate::pass::Passes;
 use crate::seen::{Seen, number};
 use crate::submit::{Abroad, Uplink};
 
@@ -77,6 +78,7 @@ pub(crate) struct Nodes {
     pub(crate) abroad: Mutex<Abroad>,
     pub(crate) acknowledged: Mutex<Acknowledged>,
     pub(crate) uplink: Mutex<Uplink>,
+    pub(crate) passes: Passes,
     crowd_http: reqwest::Client,
     /// Places for submissions and for other requests. Streams, held requests and questions of health
     /// need none.
@@ -104,6 +106,7 @@ impl Nodes {
             abroad: Mutex::default(),
             acknowledged: Mutex::default(),
             uplink: Mutex::default(),
+            passes: Passes::default(),
             crowd_http,
             submissions: Semaphore::new(MAX_REQUESTS),
             reads: Semaphore::new(MAX_REQUESTS),

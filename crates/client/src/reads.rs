@@ -10,7 +10,7 @@ use marrowgate_api::{
     Outcomes, OutcomesRequest, Problem, RawBlock, SignedTransaction, Simulation, Status,
     TransactionInfo, View,
 };
-use marrowgate_types::{Address, Genesis, Height, Nonce, Params, Timestamp, TxId};
+use marrowgate_types::{Address, ChainId, Genesis, Height, Nonce, Params, Timestamp, TxId};
 
 use crate::{Client, Result};
 
@@ -63,10 +63,18 @@ impl Client {
         .await
     }
 
-    /// The node's genesis. It is fetched once.
+    /// The node's genesis. It is fetched once. A gateway's lacks the allocations, so its hash is wrong.
     pub async fn genesis(&self) -> Result<&Genesis> {
-        let fetch = || async { Ok(self.get::<GenesisInfo>("/v1/genesis").await?.genesis) };
-        self.genesis.get_or_try_init(fetch).await
+        Ok(&self.genesis_info().await?.genesis)
+    }
+
+    /// The id that every transaction on this chain names.
+    pub async fn chain_id(&self) -> Result<ChainId> {
+        Ok(self.genesis_info().await?.chain)
+    }
+
+    async fn genesis_info(&self) -> Result<&GenesisInfo> {
+        self.genesis.get_or_try_init(|| self.get("/v1/genesis")).await
     }
 
     /// The chain's producers, parameters and rules as they are now, and the changes to them.

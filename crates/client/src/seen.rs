@@ -18,6 +18,7 @@ use reqwest::header::{HeaderMap, HeaderValue};
 pub(crate) struct Seen {
     made: Instant,
     chain: OnceLock<HeaderValue>,
+    has_met_gateway: AtomicBool,
     height: AtomicU64,
     final_height: AtomicU64,
     /// The last unit price that a node has named, and as of which block.
@@ -46,6 +47,7 @@ impl Seen {
         Self {
             made: Instant::now(),
             unit_price: Mutex::default(),
+            has_met_gateway: AtomicBool::new(false),
             chain,
             height,
             final_height,
@@ -69,7 +71,12 @@ impl Seen {
         Height(self.height.load(Relaxed))
     }
 
-    pub(crate) fn note_heights(&self, headers: &HeaderMap) {
+    pub(crate) fn has_met_gateway(&self) -> bool {
+        self.has_met_gateway.load(Relaxed)
+    }
+
+    pub(crate) fn note_reply(&self, headers: &HeaderMap) {
+        self.has_met_gateway.fetch_or(headers.contains_key(header::TIME), Relaxed);
         self.note_block(Level::Confirmed, Height(number(headers, header::HEIGHT).unwrap_or(0)));
         self.note_block(Level::Final, Height(number(headers, header::FINAL_HEIGHT).unwrap_or(0)));
     }

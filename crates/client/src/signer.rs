@@ -132,7 +132,7 @@ impl Client {
 
     /// The same for a member's account, or for the key's own.
     pub async fn signer_for(&self, account: Address, key: SecretKey) -> Result<Signer> {
-        let chain = self.genesis().await?.chain();
+        let chain = self.chain_id().await?;
         let first = self.unused_word(account, random_word).await;
         Ok(Signer::salted(chain, key, first).for_account(account))
     }

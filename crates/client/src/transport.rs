@@ -10,9 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use marrowgate_api::{BINARY, ErrorCode, Level, Problem, Status, TransactionInfo};
+use marrowgate_api::{BINARY, ErrorCode, Level, Problem, Status, TransactionInfo, header};
 use marrowgate_types::{TxId, encode};
-use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use reqwest::{Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -131,13 +131,17 @@ impl Client {
     }
 
     /// Sends a request to `node`, and gives whatever a node of this chain replies.
-    async fn exchange(&self, node: usize, request: reqwest::RequestBuilder) -> Result<Response> {
+    pub(crate) async fn exchange(
+        &self,
+        node: usize,
+        request: reqwest::RequestBuilder,
+    ) -> Result<Response> {
         let response = request.send().await.map_err(|error| self.unreachable(node, error))?;
         self.nodes.seen.has_timed_out.store(false, Relaxed);
         if !self.nodes.seen.is_our_chain(response.headers()) {
             return Err(Error::OtherChain { url: self.shown(node) });
         }
-        self.nodes.seen.note_heights(response.headers());
+        self.nodes.seen.note_reply(response.headers());
         Ok(response)
     }
 
@@ -189,13 +193,18 @@ impl Client {
         let held = held.unwrap_or_default();
         let url = format!("{route}{separator}{held}at={}&{demand}", self.level);
         let url = self.nodes.endpoints[node].join(&url);
-        let sent = match body {
-            Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
-            None => http.get(url),
-        };
         let timeout = run_time.unwrap_or_else(|| self.reply_time()) + hold;
-        let response = match self.exchange(node, sent.header(ACCEPT, accept).timeout(timeout)).await
-        {
+        let send = |pass: Option<HeaderValue>| {
+            let sent = match body {
+                Some(body) => {
+                    http.post(url.clone()).header(CONTENT_TYPE, media_type).body(body.clone())
+                }
+                None => http.get(url.clone()),
+            };
+            let sent = pass.into_iter().fold(sent, |sent, pass| sent.header(header::PASS, pass));
+            self.exchange(node, sent.header(ACCEPT, accept).timeout(timeout))
+        };
+        let response = match self.with_pass(node, send).await {
             Err(Error::Unreachable { url, cause })
                 if body.as_ref().is_some_and(|body| body.len() > PACKET_BYTES)
                     && run_time.is_none()
@@ -423,7 +432,7 @@ impl Client {
         Error::Unreachable { url: self.shown(node), cause: cause.to_string() }
     }
 
-    fn unreachable(&self, node: usize, error: reqwest::Error) -> Error {
+    pub(crate) fn unreachable(&self, node: usize, error: reqwest::Error) -> Error {
         self.nodes.seen.has_timed_out.store(error.is_timeout() && !error.is_connect(), Relaxed);
         let mut error: &dyn std::error::Error = &error.without_url();
         while let Some(source) = error.source() {

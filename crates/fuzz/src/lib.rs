@@ -7,6 +7,7 @@ mod backup;
 mod ballots;
 mod chain;
 mod collections;
+mod passes;
 mod restarts;
 mod sheets;
 mod storage;
@@ -24,8 +25,9 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 18] = [
+pub const TARGETS: [Target; 19] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
+    Target { name: "pass", seeds: passes::passes, check: passes::check },
     Target { name: "card", seeds: restarts::cards, check: restarts::check_card },
     Target { name: "restart", seeds: restarts::restarts, check: restarts::check_restart },
     Target { name: "interface", seeds: wire::interfaces, check: wire::check_interface },

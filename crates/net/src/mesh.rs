@@ -149,6 +149,7 @@ impl Transport {
     async fn gossip_addresses(&self, file: PathBuf) {
         loop {
             tokio::time::sleep(GOSSIP_INTERVAL).await;
+            self.drop_unadmitted();
             let news = self.addresses.lock().take_news();
             if news.is_empty() {
                 continue;

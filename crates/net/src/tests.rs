@@ -501,3 +501,21 @@ fn an_address_that_its_producer_did_not_sign_is_refused() {
     ours.learn(book(1, "test").all()).unwrap();
     assert_eq!(ours.all().len(), 2);
 }
+
+#[tokio::test]
+async fn a_node_with_a_list_links_only_to_producers_and_listed_keys_whichever_side_dials() {
+    let [mut guarded, mut producer, mut listed, mut stranger] =
+        [End::new(10).await, End::new(0).await, End::new(11).await, End::new(12).await];
+    guarded.transport.admit_only(&[listed.address]);
+    guarded.transport.dial(stranger.endpoint.clone());
+    assert!(matches!(guarded.next().await, Heard::DialFailed));
+    stranger.transport.dial(guarded.endpoint.clone());
+    // The stranger hears that it has dialled, and then that the link is gone.
+    while !matches!(stranger.next().await, Heard::Connected(_, Some(_))) {}
+    while stranger.is_linked_to(&guarded) {
+        stranger.next().await;
+    }
+    guarded.link_to(&mut producer).await;
+    listed.link_to(&mut guarded).await;
+    assert!(!guarded.is_linked_to(&stranger));
+}

@@ -278,6 +278,16 @@ impl Home {
         save(&self.settings_file(), &settings.to_commented_toml())
     }
 
+    /// Sets `peers.admit`, and leaves the rest of the settings file as the operator has written it.
+    pub fn save_admitted(&self, keys: &[Address]) -> Result<(), HomeError> {
+        let path = self.settings_file();
+        let text = fs::read_to_string(&path).map_err(missing_or_at(&path))?;
+        let mut settings: toml_edit::DocumentMut = text.parse().map_err(invalid(&path))?;
+        let keys = toml_edit::Array::from_iter(keys.iter().map(Address::to_string));
+        settings.entry("peers").or_insert(toml_edit::table())["admit"] = toml_edit::value(keys);
+        save(&path, &settings.to_string())
+    }
+
     /// Who this node is, and what it keeps.
     pub(crate) fn replica_config(&self, settings: &Settings) -> Result<Config, HomeError> {
         let (key, genesis) = (self.key()?, Arc::new(self.genesis()?));

@@ -20,7 +20,7 @@ pub use marrowgate_http::{
     ApiSettings, DEFAULT_API_PORT, describe_changes, early_start, is_panic_contained,
 };
 pub use marrowgate_net::{BadEndpoint, BareLink, Endpoint, Greeting};
-pub use marrowgate_os::{now, raise_open_file_limit, stop_signal};
+pub use marrowgate_os::{ignore_hangups, now, raise_open_file_limit, stop_signal};
 pub use marrowgate_replica::LAST_RESORT;
 pub use marrowgate_store::{Contents, Manifest};
 pub use runtime::{NodeError, Options, run};

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use marrowgate_http::{ApiSettings, DEFAULT_API_PORT};
 use marrowgate_net::Endpoint;
+use marrowgate_types::Address;
 use serde::{Deserialize, Serialize};
 
 const MAX_DEFAULT_THREADS: usize = 8;
@@ -37,12 +38,16 @@ pub struct PeerSettings {
     pub advertise: Option<Endpoint>,
     /// The nodes to dial first.
     pub seeds: Vec<Endpoint>,
+    /// The only keys that it links to besides the producers'. That keeps the blocks, and so all that
+    /// members hold and do, from strangers. It is unset because only an operator can name the keys, and
+    /// should be set on every node of a cooperative's chain. See `journal/gateway.md`.
+    pub admit: Option<Vec<Address>>,
 }
 
 impl Default for PeerSettings {
     fn default() -> Self {
         let listen = (Ipv4Addr::UNSPECIFIED, DEFAULT_API_PORT + 1).into();
-        Self { listen, advertise: None, seeds: Vec::new() }
+        Self { listen, advertise: None, seeds: Vec::new(), admit: None }
     }
 }
 

@@ -50,6 +50,11 @@ pub enum Part {
 }
 
 impl Part {
+    /// Its module.
+    pub fn code(self) -> &'static [u8] {
+        [FUND_CODE, REGISTER_CODE, BALLOTS_CODE][self as usize]
+    }
+
     /// The hash of its module.
     pub fn code_hash(self) -> Hash {
         static HASHES: LazyLock<[Hash; 3]> =

@@ -58,11 +58,13 @@ pub(crate) async fn claim(args: Claim, global: &Global) -> anyhow::Result<()> {
     let invitation: Invitation = args.link.parse()?;
     let (account, key) = (invitation.account, global.secret_key()?.address());
     let mut session = Session::open(global, &args.wait).await?;
-    let chain = session.client.genesis().await?.chain();
+    let chain = session.client.chain_id().await?;
     ensure!(
         invitation.is_signed_for(chain),
         "the link has been damaged, or is for another chain than that of --api: copy all of it again"
     );
+    session.client.sign_in(account, global.secret_key()?);
+    session.client.sign_in_invited(&invitation);
     let advice = format!("give --account {account} with this key to any command that sends");
     let latest = session.client.at(Level::Confirmed);
     let found = latest.account_keys(account, Some(invitation.inviter)).await?;
@@ -124,9 +126,12 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     };
     let account = global.account.context(needs_account)?;
     let session = Session::open(global, &wait).await?;
+    // A gateway tells a key that has dropped itself nothing more.
+    let is_last = session.client.has_met_gateway()
+        && change == KeyChange::Drop { key: global.secret_key()?.address() };
     let sent = session.send(Action::Keys(change)).await?;
     let (mut text, mut extra) = (show::transaction(&sent, session.params.decimals), json!({}));
-    if sent.status.has_ended() {
+    if sent.status.has_ended() && !is_last {
         let now = session.client.at(Level::Confirmed).account_keys(account, None).await?;
         describe(session.signer.address(), &now, &mut text);
         extra =

@@ -12,11 +12,13 @@ mod contract;
 mod demo;
 mod devnet;
 mod entries;
+mod gateway;
 mod genesis;
 mod history;
 mod init;
 mod key;
 mod node;
+mod peers;
 mod producers;
 mod restore;
 mod status;
@@ -40,6 +42,10 @@ pub(crate) enum Command {
     Devnet(devnet::Args),
     /// Run one node
     Node(node::Args),
+    /// Serve a treasury's members, and show each only their own account
+    Gateway(gateway::Args),
+    /// Choose which other nodes a node links to
+    Peers(peers::Args),
     /// Back up a node's data, even while it runs
     Backup(backup::Args),
     /// Restore a stopped node from one or more backups
@@ -89,6 +95,8 @@ impl Command {
             Command::Key(args) => key::run(args, global),
             Command::Devnet(args) => block_on(devnet::run(args, global)),
             Command::Node(args) => node::run(args, global),
+            Command::Gateway(args) => block_on(gateway::run(args, global)),
+            Command::Peers(args) => peers::run(args, global),
             Command::Backup(args) => backup::run(args, global),
             Command::Restore(args) => restore::run(args, global),
             Command::History(args) => history::run(args, global),

@@ -59,5 +59,8 @@ async fn greet(global: &Global, timeout: Option<Duration>) -> anyhow::Result<(Cl
         }
         status => status,
     }?;
+    if client.has_met_gateway() && global.key.is_some() {
+        client.sign_in(global.sender()?, global.secret_key()?);
+    }
     Ok((client, status))
 }

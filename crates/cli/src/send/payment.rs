@@ -291,7 +291,7 @@ impl Session<'_> {
     }
 
     async fn intent(&self, words: String) -> anyhow::Result<Intent> {
-        let chain = self.client.genesis().await.context("nothing was sent")?.chain();
+        let chain = self.client.chain_id().await.context("nothing was sent")?;
         Ok(Intent { chain, sender: self.signer.address(), words })
     }
 

@@ -6,6 +6,7 @@ mod boards;
 mod counts;
 mod daily;
 mod elections;
+mod gateway;
 mod lists;
 mod motions;
 mod reruns;

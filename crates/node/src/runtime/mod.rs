@@ -367,6 +367,7 @@ impl Parts<'_> {
             ConnectionLimits::new(marrowgate_http::files_left(self.settings.api.max_connections));
         let transport =
             Transport::new(key, epochs.clone(), book, PROTOCOL_VERSIONS, pools, limits, links);
+        self.settings.peers.admit.iter().for_each(|keys| transport.admit_only(keys));
 
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");

@@ -234,7 +234,7 @@ async fn approve(
          `marrowgate chain show` lists those that are",
     )?;
     // So the words are those of the change that is approved, whatever the node says.
-    let id = change.id(session.client.genesis().await?.chain(), chain.epoch);
+    let id = change.id(session.client.chain_id().await?, chain.epoch);
     ensure!(id == proposal, "the node shows another change under this id: ask another node");
     despite.check(&session.client, &change).await?;
     eprintln!("approving to {}", Words(&chain, &change));
@@ -253,7 +253,7 @@ async fn take(
     before: &ChainInfo,
     step: ChangeStep,
 ) -> anyhow::Result<()> {
-    let proposal = step.proposal(session.client.genesis().await?.chain());
+    let proposal = step.proposal(session.client.chain_id().await?);
     let seat = before.producers.iter().find(|it| it.key == key);
     let seat = seat.with_context(|| format!("nothing was sent, because {}", Obstacle::NoSeat))?;
     for other in before.proposals.iter().filter(|it| it.proposal != proposal) {

@@ -65,6 +65,10 @@ impl Books {
         call: &Call,
         officer: Address,
     ) -> anyhow::Result<Option<TxId>> {
+        // A gateway shows no computations, and passes on no call that could be one.
+        if self.client.has_met_gateway() {
+            return Ok(None);
+        }
         let live = self.all_running().await?.into_iter().find(|it| it.contract == call.contract);
         let Some(Computation { id, sender, .. }) = live else { return Ok(None) };
         let suffices = self.is_like(id, call).await?

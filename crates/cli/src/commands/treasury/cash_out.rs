@@ -77,8 +77,13 @@ async fn require_standing(books: &Books, paid: &Paid) -> anyhow::Result<()> {
     };
     // The request may have run only while this command waited for it.
     let client = books.client.at(Level::Confirmed);
-    let page = Reader::new(&client, books.reader.treasury()).cash_outs(Some(number - 1)).await?;
-    let fate = match page.first().map(|(it, _)| it.stage) {
+    let reader = Reader::new(&client, books.reader.treasury());
+    let found = if client.has_met_gateway() {
+        reader.cash_outs_of(&Who::Address(paid.info.sender)).await?
+    } else {
+        reader.cash_outs(Some(number - 1)).await?.into_iter().map(|it| it.0).collect()
+    };
+    let fate = match found.iter().find(|it| it.number == number).map(|it| it.stage) {
         Some(CashOutStage::Cancelled) => "was cancelled",
         Some(CashOutStage::Returned) => "was returned by the bank",
         _ => return Ok(()),

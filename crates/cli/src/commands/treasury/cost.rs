@@ -151,7 +151,7 @@ impl Cost {
 /// What a call's size and a new word of nonces take.
 async fn entry_units(books: &Books, call: Call, max_price: Option<u64>) -> anyhow::Result<Units> {
     let (chain, sender, action) =
-        (books.client.genesis().await?.chain(), call.contract, Action::Call(call));
+        (books.client.chain_id().await?, call.contract, Action::Call(call));
     let conditions = Conditions { max_price, ..Conditions::NONE };
     let body =
         Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, conditions, action };

@@ -124,7 +124,7 @@ pub(super) async fn invite(args: Invite, global: &Global) -> anyhow::Result<()> 
         }
         notes.add("expires", show::time(expires).to_string());
     }
-    let chain = client.genesis().await?.chain();
+    let chain = client.chain_id().await?;
     let mut links = Links::begin(chain, inviters, &args, &notes, global.json)?;
     let (mut progress, mut rest) = (Progress::new(), unclaimed());
     while links.count < total {

@@ -8,7 +8,7 @@ mod failover;
 mod finality;
 mod freshness;
 mod gateways;
-mod harness;
+pub(crate) mod harness;
 mod held;
 mod memory;
 mod openapi;

@@ -1,0 +1,82 @@
+//! Reads of the chain, and of the member's own account and transactions.
+
+use marrowgate_api::ErrorCode;
+use serde_json::Value;
+
+use crate::Gateway;
+use crate::nodes::{Answer, Lane};
+use crate::passes::Caller;
+use crate::reply::{Refusal, Reply, keep};
+use crate::request::Asked;
+use crate::table::{Read, Standing, Subject};
+
+const AILING: &str = "the cooperative's node is behind, or the chain has stopped";
+
+impl Gateway {
+    pub(crate) async fn read(
+        &self,
+        read: &Read,
+        asked: &Asked<'_>,
+        caller: Option<Caller>,
+    ) -> Reply {
+        let lane = if caller.is_some() { Lane::Reads } else { Lane::Strangers };
+        let route = asked.route(read.query)?;
+        let answer = match caller.filter(|_| read.least > Standing::Anyone) {
+            None => self.nodes.get(lane, &route).await?,
+            Some(mut caller) => {
+                let account = caller.pass.account;
+                match read.subject {
+                    Subject::Account if asked.address != Some(account) => Err(Refusal::not_own()),
+                    Subject::Contract => self.contract_of(asked).map(drop),
+                    _ => Ok(()),
+                }?;
+                self.check(&mut caller, read.least, asked.value("min_height")?).await?;
+                match read.subject {
+                    Subject::Transaction(sender) => {
+                        let is_own =
+                            |it: &Value| it.pointer(sender) == Some(&account.to_string().into());
+                        self.own_transaction(asked, &route, is_own).await?
+                    }
+                    _ => self.nodes.get(lane, &route).await?,
+                }
+            }
+        };
+        let Answer { mut value, freshness, .. } = answer;
+        keep(&mut value, &read.fields);
+        // A node's reason may name its peers.
+        if let Some(reason @ Value::String(_)) = value.get_mut("reason") {
+            *reason = AILING.into();
+        }
+        // Programs read the genesis as a whole, and members may be among its allocations.
+        if let Some(Value::Object(genesis)) = value.get_mut("genesis") {
+            genesis.insert("allocations".into(), Value::Array(Vec::new()));
+        }
+        Ok(freshness.json(&value))
+    }
+
+    /// Another's transaction must look like one that is unknown, even in how long the answer takes.
+    /// So it is asked for without a hold first.
+    async fn own_transaction(
+        &self,
+        asked: &Asked<'_>,
+        route: &str,
+        is_own: impl Fn(&Value) -> bool,
+    ) -> Reply<Answer<Value>> {
+        let own = |answer: Reply<Answer<Value>>| match answer {
+            Ok(answer) if is_own(&answer.value) => Ok(answer),
+            // A stale node denies nothing.
+            Ok(answer) if answer.freshness.is_stale() => Err(Refusal::of(ErrorCode::NotReady)),
+            Ok(_) => Err(Refusal::of(ErrorCode::NotFound)),
+            Err(refusal) => Err(Refusal::of(match refusal.problem.code {
+                ErrorCode::HistoryUnavailable => ErrorCode::NotFound,
+                code => code,
+            })),
+        };
+        let at_once = asked.route(&[])?;
+        let answer = own(self.nodes.get(Lane::Reads, &at_once).await)?;
+        if route == at_once || answer.value["final"] == true {
+            return Ok(answer);
+        }
+        own(self.nodes.get(Lane::Held, route).await)
+    }
+}
