@@ -5,10 +5,10 @@ import type * as api from "./api.ts";
 import { Contract } from "./contract.ts";
 import { copy } from "./copy.ts";
 import { Delivery, transactionPath, type WaitOptions } from "./delivery.ts";
-import { Refused, unlessNotFound } from "./errors.ts";
-import { chainId } from "./genesis.ts";
+import { BadValue, Refused, unlessNotFound } from "./errors.ts";
 import type { SigningKey } from "./key.ts";
 import { Nodes } from "./nodes.ts";
+import { type Invited, PASS_MS, signPass } from "./pass.ts";
 import { type VerifiedBalance, verifyBalance } from "./proof.ts";
 import { orderedIn, randomWord, Signer } from "./transaction.ts";
 import { pause, Transport } from "./transport.ts";
@@ -36,7 +36,7 @@ export class Client {
   readonly #http: Transport;
   readonly #delivery: Delivery;
   readonly #level: api.Level;
-  #genesis: api.Genesis | undefined;
+  #genesis: { chain: api.Hex; genesis: api.Genesis } | undefined;
 
   /**
    * `nodes` is a list of URLs, or one text with commas between them. Given another client instead,
@@ -73,11 +73,35 @@ export class Client {
     return (last?.height === height ? last : await current.block(height)).time;
   }
 
-  /** The genesis as a node tells it. */
+  /** The genesis as a node tells it. A gateway's lacks the allocations, so its hash is wrong. */
   async genesis(): Promise<api.Genesis> {
-    type Reply = { genesis: api.Genesis };
-    this.#genesis ??= (await this.#http.request<Reply>("/v1/genesis", { timeless: true })).genesis;
+    return (await this.#start()).genesis;
+  }
+
+  /** The id that every transaction on this chain names. */
+  async chainId(): Promise<api.Hex> {
+    return (await this.#start()).chain;
+  }
+
+  async #start() {
+    type Reply = { chain: api.Hex; genesis: api.Genesis };
+    this.#genesis ??= await this.#http.request<Reply>("/v1/genesis", { timeless: true });
     return this.#genesis;
+  }
+
+  /** A pass that lets whoever shows it read `account` for 15 minutes, at the gateway in use. */
+  async signPass(key: SigningKey, account = key.address, invited?: Invited): Promise<api.Hex> {
+    // Any answer so far has told the gateway's time.
+    const chain = await this.chainId();
+    const [{ origin = "", clockAheadMs = undefined } = {}] = this.#http.nodes.order;
+    if (clockAheadMs === undefined) throw new BadValue(`${origin} is a node, and needs no pass`);
+    const expires = Date.now() + clockAheadMs + PASS_MS;
+    return signPass(key, { chain, origin, account, expires, invited });
+  }
+
+  /** Has this client, and all that share its nodes, show a gateway whichever of these works. */
+  showPasses(passes: readonly api.Hex[]): void {
+    this.#http.nodes.passes.set(passes);
   }
 
   /** The producers, parameters and rules as they are now. They may change, so each call asks. */
@@ -234,7 +258,7 @@ export class Client {
    * earlier signer for that account had its word.
    */
   async signer<K extends SigningKey>(key: K, account = key.address): Promise<Signer<K>> {
-    const [chain, first] = [chainId(await this.genesis()), randomWord()];
+    const [chain, first] = [await this.chainId(), randomWord()];
     // In a halt no node can tell, and signing must not wait for that.
     const signal = AbortSignal.timeout(2_000);
     const isUsed = await this.#http

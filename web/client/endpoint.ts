@@ -7,6 +7,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import type { Hex, Problem } from "./api.ts";
 import { BadValue, Refused, Unreachable } from "./errors.ts";
+import type { Passes } from "./pass.ts";
 
 /** The status that goes with each of a node's refusals. Anything else is a proxy's reply. */
 const STATUSES: Record<Problem["code"], number> = {
@@ -98,7 +99,12 @@ export class Endpoint {
   readonly #url: URL;
   readonly #headers: Record<string, string> = {};
 
-  constructor(url: string) {
+  readonly #passes: Passes;
+  /** How far a gateway's clock is ahead of `Date.now()`, once one has answered here. */
+  clockAheadMs: number | undefined;
+
+  constructor(url: string, passes: Passes) {
+    this.#passes = passes;
     try {
       this.#url = new URL(url);
       const { protocol, username, password } = this.#url;
@@ -117,7 +123,11 @@ export class Endpoint {
 
   /** Throws `Refused`, `Unreachable`, what `onStanding` threw, or the signal's reason. */
   async ask<T>(question: Question): Promise<T> {
-    const { status, ok, headers, text } = await this.#exchange(question);
+    const { status, ok, headers, text } = await this.#passes.show((pass) =>
+      this.#exchange(question, pass),
+    );
+    const time = Number(headers.get("marrowgate-time"));
+    if (time) this.clockAheadMs = time - Date.now();
     const told = standing(headers);
     if (told) question.onStanding(told);
     const reply = object(text);
@@ -137,7 +147,7 @@ export class Endpoint {
     );
   }
 
-  async #exchange({ path, query, body, signal, silenceMs }: Question) {
+  async #exchange({ path, query, body, signal, silenceMs }: Question, pass?: Hex) {
     const url = new URL(this.#url);
     url.pathname = url.pathname.replace(/\/*$/, path);
     // Appended as text, so that a key in the query keeps its exact spelling.
@@ -145,7 +155,11 @@ export class Endpoint {
       value === undefined || value === null ? [] : [`${name}=${encodeURIComponent(value)}`],
     );
     url.search = [url.search, ...pairs].filter(Boolean).join("&");
-    const headers = { ...this.#headers, ...(body && { "content-type": "application/json" }) };
+    const headers = {
+      ...this.#headers,
+      ...(body && { "content-type": "application/json" }),
+      ...(pass && { "marrowgate-pass": pass }),
+    };
     const ended = new AbortController();
     const end = () => ended.abort();
     let timer: ReturnType<typeof setTimeout> | undefined;

@@ -7,6 +7,7 @@ import type { Action, Address, Hex, KeyChange, Motion, Order } from "./api.ts";
 import { type Bytes, digest, fromHex, integer, list, variant } from "./borsh.ts";
 import { BadValue } from "./errors.ts";
 import { holds, Key, statement } from "./key.ts";
+import type { Invited } from "./pass.ts";
 
 export const MAX_MEMO_BYTES = 32;
 const [CHECK_BYTES, TAG_BYTES, NUMBER_AT] = [8, 18, 28];
@@ -34,7 +35,7 @@ export function memberNumber(address: Address): number | null {
 /** Whether `inviter` has signed that `oneTimeKey` may claim `account`. */
 export function invites(
   chain: Hex,
-  { inviter, invitation }: { inviter: Address; invitation: Hex },
+  { inviter, invitation }: Invited,
   account: Address,
   oneTimeKey: Address,
 ): boolean {
@@ -72,14 +73,17 @@ export class Invitation {
 
   /** Whether its inviter signed it for this chain. A link with a wrong character has not been. */
   isSignedFor(chain: Hex): boolean {
-    const signed = { inviter: this.inviter, invitation: this.#signature };
-    return invites(chain, signed, this.account, this.oneTimeKey.address);
+    return invites(chain, this.invited, this.account, this.oneTimeKey.address);
+  }
+
+  /** What a claim, or a pass that `oneTimeKey` signs, shows of it. */
+  get invited(): Invited {
+    return { inviter: this.inviter, invitation: this.#signature };
   }
 
   /** The action that makes `key` the account's. Sign it with `oneTimeKey`, for `account`. */
   claim(key: Address): Action {
-    const change = { inviter: this.inviter, invitation: this.#signature, key };
-    return { type: "keys", change: { type: "claim", ...change } };
+    return { type: "keys", change: { type: "claim", ...this.invited, key } };
   }
 }
 

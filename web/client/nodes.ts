@@ -4,6 +4,7 @@
 import type { Hex, Level } from "./api.ts";
 import { Endpoint, type Question, type Standing } from "./endpoint.ts";
 import { BadValue, OtherChain } from "./errors.ts";
+import { Passes } from "./pass.ts";
 
 /** A node's health never waits for anything, so a later answer counts as none. */
 const HEALTH_MS = 500;
@@ -12,6 +13,7 @@ const LAGGING_MS = 1_250;
 
 export class Nodes {
   readonly heights: Record<Level, number> = { confirmed: 0, final: 0 };
+  readonly passes = new Passes();
   readonly #all: Endpoint[];
   readonly #born = performance.now();
   readonly #checks = new Map<Endpoint, Promise<number | null>>();
@@ -22,7 +24,7 @@ export class Nodes {
     // A comma inside a URL's key does not split it.
     const list = typeof urls === "string" ? urls.split(/,\s*(?=https?:)/i) : urls;
     if (list.length === 0) throw new BadValue("give the URL of at least one node");
-    this.#all = list.map((url) => new Endpoint(url));
+    this.#all = list.map((url) => new Endpoint(url, this.passes));
   }
 
   /** The order in which to ask them. */

@@ -12,6 +12,8 @@ import {
   type SigningKey,
 } from "../client/index.ts";
 import { keyOf, useKey } from "./device.ts";
+import { COOPERATIVE } from "./format.ts";
+import { holdPass, useSignedIn } from "./gateway.ts";
 import { keyFor, useMembership } from "./member/membership.ts";
 import { confirmed } from "./node.ts";
 import { keep, recall, useWatched, Watched } from "./storage.ts";
@@ -24,10 +26,16 @@ const keyFiles = new Watched<Record<Address, Address>>(recall(ACCOUNTS, JSON.par
 /** Whether `account` is a member's that has `key`. If so, the key acts for it from now on. */
 export async function adopt(key: Key, account: Address): Promise<boolean> {
   if (memberNumber(account) === null) return false;
+  await holdPass(account, key);
   if (!(await keysOf(account)).keys.includes(key.address)) return false;
   keyFiles.value = { ...keyFiles.value, [account]: key.address };
   keep(ACCOUNTS, JSON.stringify(keyFiles.value));
   return true;
+}
+
+/** The account that a key file was last found to open, or else its own. */
+export function accountOf({ address }: Key): Address {
+  return Object.keys(keyFiles.value).findLast((it) => keyFiles.value[it] === address) ?? address;
 }
 
 /** The accounts that were frozen when their keys were last read. */
@@ -46,9 +54,10 @@ export async function isFrozen(account: Address): Promise<boolean> {
 
 export function useActors(): Address[] {
   const [key, member, known] = [useKey(), useMembership(), useWatched(keyFiles)];
+  const signedIn = useSignedIn();
   const accounts = Object.keys(known).filter((account) => known[account] === key?.address);
-  return [...new Set([...accounts, key?.address, member?.account])].filter(
-    (it) => it !== undefined,
+  return [...new Set([...accounts, key?.address, member?.account])].filter((it): it is Address =>
+    COOPERATIVE ? it === signedIn : it !== undefined,
   );
 }
 

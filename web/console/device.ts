@@ -13,6 +13,7 @@ import {
   sealKey,
   unsealKey,
 } from "../client/index.ts";
+import { dropPasses } from "./gateway.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
 const KEY = "marrowgate.key";
@@ -101,6 +102,7 @@ export async function unlock(sealed: SealedKey, passphrase: string): Promise<voi
 export function forget({ address }: Remembered): void {
   store(address, null);
   close(address);
+  dropPasses();
   forgotten.postMessage(address);
 }
 

@@ -1,14 +1,16 @@
 // The frame around every page: the header, what is wrong with the node, and the choice of page.
 
-import { Fragment, render } from "preact";
+import { type ComponentChildren, Fragment, render } from "preact";
 import { useErrorBoundary } from "preact/hooks";
-import { messageOf } from "../client/index.ts";
+import { messageOf, type Treasury } from "../client/index.ts";
 import { BoardPage, ProposalPage } from "./board/pages.tsx";
 import { useKey } from "./device.ts";
-import { shorten } from "./format.ts";
+import { COOPERATIVE, shorten } from "./format.ts";
+import { useMayRead } from "./gateway.ts";
 import { Banner, useHealth } from "./health.tsx";
 import { CashOutPage } from "./member/cashout.tsx";
-import { ClaimPage, JoinPage } from "./member/claim.tsx";
+import { ClaimPage, JoinByAddressPage, JoinPage } from "./member/claim.tsx";
+import { CooperativePage, SignedIn } from "./member/cooperative.tsx";
 import { AddKeyPage, DevicesPage, Warnings } from "./member/devices.tsx";
 import { type Balance, HomePage, useBalance } from "./member/home.tsx";
 import { useMembership } from "./member/membership.ts";
@@ -34,6 +36,8 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
     case "claim":
       return <ClaimPage link={hash} />;
     case "join":
+      if (COOPERATIVE)
+        return <JoinByAddressPage fund={COOPERATIVE.fund} account={id} lost={parts[2]} />;
       return (
         <InTreasury fund={subject}>
           {(it) => <JoinPage treasury={it} id={id} lost={parts[2]} />}
@@ -67,6 +71,30 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
   return null;
 }
 
+/** The other pages that a gateway has. The first is that of a member who has a key file. */
+function gatewayPage(page: string | undefined, [subject = "", id = ""]: string[], fund: string) {
+  const within = (show: (treasury: Treasury, account: string) => ComponentChildren) => (
+    <SignedIn>
+      {(account) => (
+        <InTreasury key={account} fund={fund}>
+          {(it) => show(it, account)}
+        </InTreasury>
+      )}
+    </SignedIn>
+  );
+  if (page === "key") return <KeyPage />;
+  if (page === "transaction") return <SignedIn>{() => <TransactionPage id={subject} />}</SignedIn>;
+  if (page === "ballot" && subject === fund)
+    return within((it) => <BallotPage treasury={it} id={id} />);
+  if (page === "" || page === "member" || (page === "treasury" && subject === fund))
+    return within((it, account) => <CooperativePage treasury={it} account={account} />);
+  return (
+    <Notice tone="bad">
+      There is no such page. <a href={routes.member}>Go to your account</a>.
+    </Notice>
+  );
+}
+
 /** `home` is given if the page is a member's first. */
 function Page({ hash, home }: { hash: string; home: Balance | null }) {
   const [error] = useErrorBoundary();
@@ -84,6 +112,7 @@ function Page({ hash, home }: { hash: string; home: Balance | null }) {
     memberPage(page, parts, hash)
   );
   if (forMembers) return <div class="stack narrow">{forMembers}</div>;
+  if (COOPERATIVE) return gatewayPage(page, parts, COOPERATIVE.fund);
   switch (page) {
     case "":
     case "chain":
@@ -139,17 +168,20 @@ function Console() {
   const health = useHealth();
   const { chain } = health;
   const [page] = parseRoute(hash);
-  const isHome = page === "member" || (page === "" && !!member);
-  const balance = useBalance(isHome ? member : null);
+  const isHome = COOPERATIVE
+    ? (page === "member" || page === "") && !key
+    : page === "member" || (page === "" && !!member);
+  const reader = useMayRead(member?.account) ? member : null;
+  const balance = useBalance(isHome ? reader : null);
   return (
     <>
       <header class="top">
-        <a class="brand" href="#/">
+        <a class={COOPERATIVE ? "brand named" : "brand"} href="#/">
           <img src="icon.svg" alt="" width="26" height="26" />
-          Marrowgate
+          {COOPERATIVE?.name ?? "Marrowgate"}
         </a>
-        <Search />
-        {member && !key ? (
+        {!COOPERATIVE && <Search />}
+        {(member || COOPERATIVE) && !key ? (
           <a class="button" href={routes.member}>
             Your money
           </a>
@@ -163,7 +195,7 @@ function Console() {
         <Banner {...health} />
         {chain && (
           <ChainContext.Provider value={chain}>
-            {member && <Warnings member={member} isJoining={page === "join"} />}
+            {reader && <Warnings member={reader} isJoining={page === "join"} />}
             <Fragment key={hash}>
               <Page hash={hash} home={isHome ? balance : null} />
             </Fragment>
@@ -176,10 +208,14 @@ function Console() {
             Version <Text>{chain.status.version}</Text>
           </span>
         )}
-        <a href={routes.member}>Members</a>
-        <a href={routes.overview}>Chain</a>
-        <a href="openapi.json">API</a>
-        <a href="metrics">Metrics</a>
+        {!COOPERATIVE && (
+          <>
+            <a href={routes.member}>Members</a>
+            <a href={routes.overview}>Chain</a>
+            <a href="openapi.json">API</a>
+            <a href="metrics">Metrics</a>
+          </>
+        )}
       </footer>
     </>
   );

@@ -10,7 +10,6 @@ import {
   type Action,
   type Address,
   type Amount,
-  chainId,
   type Hex,
   messageOf,
   OutcomeUnknown,
@@ -119,7 +118,7 @@ export async function signAndSend(
   about: Pick<Note, "subject" | "choice" | "tracker" | "name" | "link" | "time" | "amount">,
   given: { key?: SigningKey; nonce?: number; maxPrice?: Amount; onEnd?: OnEnd } = {},
 ): Promise<void> {
-  const chain = chainId(await node.genesis());
+  const chain = await node.chainId();
   // A node's denial would leave the outcome in doubt.
   if (action.type !== "keys" && (await isFrozen(from)))
     throw new Error("nothing was sent, because your account was frozen when you pressed");

@@ -13,7 +13,7 @@ import {
   type TransactionInfo,
   type Treasury,
 } from "../../client/index.ts";
-import { CURRENCY, day, coins as inCoins } from "../format.ts";
+import { CURRENCY, day, coins as inCoins, READERS } from "../format.ts";
 import { confirmed, LIVE, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
@@ -174,7 +174,8 @@ function Request({ member, treasury, coins, occasion, listed }: LinkProps & List
         <Coins amount={amount} />
       </p>
       <p class="soft">
-        It leaves your balance at once. The amount is public, and your bank details are not.
+        It leaves your balance at once. The amount can be seen by {READERS}, and your bank details
+        are not on the chain.
       </p>
       {once.series.value?.user === null && (
         <Loaded from={offer}>

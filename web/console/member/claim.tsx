@@ -8,15 +8,16 @@ import {
   memberNumber,
   type Treasury,
 } from "../../client/index.ts";
-import { duration, moment } from "../format.ts";
+import { COOPERATIVE, duration, moment, READERS, shorten } from "../format.ts";
+import { holdPass, useSignedIn } from "../gateway.ts";
 import { confirmed, LIVE, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { looksLikeAddress, MemberSearch } from "../parts/search.tsx";
 import { routes } from "../routes.ts";
 import { isMoving, signAndSend, useAttempts } from "../sent.ts";
 import { madeFor, makeKey, signIn, useMembership } from "./membership.ts";
-import { Act, Copy, ForMember, idOf, SharedLink, sentence } from "./parts.tsx";
-import { type Membership, obstacleToPasskeys } from "./passkey.ts";
+import { AccountForm, Act, Copy, ForMember, idOf, SharedLink, sentence } from "./parts.tsx";
+import { type Membership, obstacleToPasskeys, unlock } from "./passkey.ts";
 import { OnItsWay, Send } from "./sending.tsx";
 
 /** The link's secret does not stay in the tab's history. */
@@ -43,10 +44,28 @@ function Invited({ invitation }: { invitation: Invitation }) {
     // An earlier try may still be on its way, so every try is for the same key, unless that is a local one.
     const made = madeFor(account).find(({ isLocal }) => !isLocal);
     const own = made ?? (await makeKey(account, treasury, id ? `Member ${id}` : "Member"));
+    await holdPass(account, oneTimeKey, invitation.invited);
     await signAndSend(account, invitation.claim(own.key), { subject }, { key: oneTimeKey });
   };
   const obstacle = obstacleToPasskeys();
+  const used = (
+    <>
+      <ForMember>{() => <a href={routes.member}>Go to your account</a>}</ForMember>
+      <a href={routes.join(treasury, (!COOPERATIVE && id) || account)}>
+        This is a new device, or I have lost my passkey
+      </a>
+    </>
+  );
   if (ours) return <OnItsWay />;
+  // A gateway answers an invitation that does not work only with the reason.
+  if (found.error?.includes("invitation")) {
+    return (
+      <>
+        <Notice tone="bad">{sentence(found.error)}</Notice>
+        {found.error.includes("has been used") && used}
+      </>
+    );
+  }
   return (
     <Loaded from={found}>
       {([{ denial, sponsorship }, { balance }]) =>
@@ -55,14 +74,7 @@ function Invited({ invitation }: { invitation: Invitation }) {
         ) : denial ? (
           <>
             <Notice tone="bad">{sentence(denial.message)}</Notice>
-            {denial.code === "invitation_used" && (
-              <>
-                <ForMember>{() => <a href={routes.member}>Go to your account</a>}</ForMember>
-                <a href={routes.join(treasury, id ?? account)}>
-                  This is a new device, or I have lost my passkey
-                </a>
-              </>
-            )}
+            {denial.code === "invitation_used" && used}
           </>
         ) : (
           <Card title={id ? `Member ${id}` : "Your account"}>
@@ -89,7 +101,8 @@ function Invited({ invitation }: { invitation: Invitation }) {
               Set up my account
             </Send>
             <p class="soft">
-              Your member number, shares, payments and votes are public. Your name is not.
+              Your member number, shares, payments and open votes can be seen by {READERS}. Your
+              name is not on the chain.
             </p>
           </Card>
         )
@@ -102,8 +115,10 @@ export function ClaimPage({ link }: { link: string }) {
   const { chain } = useChain().status;
   const read = async () => {
     const invitation = new Invitation(link);
-    if (invitation.isSignedFor(chain)) return invitation;
-    throw new BadValue("the link has been damaged, or is for another site: copy all of it again");
+    if (!invitation.isSignedFor(chain))
+      throw new BadValue("the link has been damaged, or is for another site: copy all of it again");
+    await holdPass(invitation.account, invitation.oneTimeKey, invitation.invited);
+    return invitation;
   };
   const { value, error } = useLoad(read, [link], SETTLED);
   return (
@@ -120,7 +135,10 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
   const { treasury, account, id, lost } = props;
   const usable = () => madeFor(account).filter(({ key }) => key !== lost);
   const [all, setAll] = useState(usable);
-  const keys = useLoad(() => confirmed.accountKeys(account), [account], LIVE);
+  // A gateway tells a new device nothing until one of its keys is the account's.
+  const mayAsk = useSignedIn() === account || !COOPERATIVE;
+  const load = async () => (mayAsk ? confirmed.accountKeys(account) : undefined);
+  const keys = useLoad(load, [account, `${mayAsk}`], LIVE);
   const found = keys.value;
   const ours = all.find(({ key }) => found?.keys.includes(key));
   useEffect(() => {
@@ -135,9 +153,9 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
   );
   // A node of 0.4.0 lists no former keys, but the one that is signed in has been the account's.
   const signedIn = useMembership()?.key;
-  if (!found) return <Loaded from={keys}>{() => null}</Loaded>;
+  if (!found && !COOPERATIVE) return <Loaded from={keys}>{() => null}</Loaded>;
   const made =
-    replacing ?? all.find(({ key }) => key !== signedIn && !found.former_keys?.includes(key));
+    replacing ?? all.find(({ key }) => key !== signedIn && !found?.former_keys?.includes(key));
   if (!made) {
     return (
       <Card title={`Member ${id}`}>
@@ -165,7 +183,9 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
           <Notice tone="good">
             The board has approved this key. Open this page again after {moment(replacing.due)}.
           </Notice>
-        ) : found.has_objected ? (
+        ) : keys.error?.includes("has approved") ? (
+          <Notice tone="good">{sentence(keys.error)}</Notice>
+        ) : found?.has_objected ? (
           <Notice tone="warn">
             One of this account's devices has stopped the cooperative from replacing its keys, and
             only such a device can allow that again. Without one, the cooperative can only send your
@@ -174,14 +194,43 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
         ) : (
           <p>
             Give the cooperative this key, in a way that shows them that it is you. Your account and
-            your money stay the same. It works {duration(found.delay_ms)} after they have approved
-            it.
+            your money stay the same. It works {found ? duration(found.delay_ms) : "some days"}{" "}
+            after they have approved it.
           </p>
         )}
         <p class="mono">{made.key}</p>
         <Copy text={made.key}>Copy the key</Copy>
       </Card>
+      {!mayAsk && "account" in made && (
+        <Act work={() => unlock(made)}>See whether it has been approved</Act>
+      )}
       {!replacing && <Act work={make}>Start again with a new passkey</Act>}
+    </>
+  );
+}
+
+/** A gateway finds no member by id, so the old device or the board gives the account. */
+export function JoinByAddressPage(props: { fund: Address; account: string; lost?: string }) {
+  const { fund, account, lost } = props;
+  const isAccount = looksLikeAddress(account) && memberNumber(account) !== null;
+  const take = (typed: Address) => {
+    location.hash = routes.join(fund, typed);
+  };
+  return (
+    <>
+      <Heading title="Use this device" />
+      {isAccount ? (
+        <NewDevice treasury={fund} account={account} id={shorten(account)} lost={lost} />
+      ) : (
+        <Card title="Which account is yours?">
+          <p>
+            Scan the code under "Your devices" on your other device, or open your invitation again.
+            Otherwise ask the cooperative for your account's address, which begins with mg1.
+          </p>
+          <AccountForm take={take} />
+          {account && <Notice tone="warn">That is not the address of a member's account.</Notice>}
+        </Card>
+      )}
     </>
   );
 }

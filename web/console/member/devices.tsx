@@ -4,7 +4,7 @@ import type { ComponentChildren as Children } from "preact";
 import { useEffect } from "preact/hooks";
 import { type AccountKeys, addressBytes, type KeyChange } from "../../client/index.ts";
 import { keysOf } from "../actors.ts";
-import { duration, moment, shorten } from "../format.ts";
+import { COOPERATIVE, duration, moment, shorten } from "../format.ts";
 import { confirmed, SETTLED, SLOW, useChain, useLoad, useOnChange } from "../node.ts";
 import { Card, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
@@ -102,19 +102,24 @@ function Consequences({ found, others }: { found: AccountKeys; others: AccountKe
 
 /** What the member must know at once about their keys. The frame shows it above every page. */
 export function Warnings({ member, isJoining }: { member: Membership; isJoining: boolean }) {
-  const found = useKeys(member).value;
+  const { value: found, error } = useKeys(member);
+  // A gateway tells a key that has been dropped nothing else.
+  const isShutOut = !!error?.includes("does not open");
   const has = ({ key }: Membership) => found?.keys.includes(key);
   const successor = has(member) ? undefined : madeFor(member.account).find(has);
   useEffect(() => {
     if (successor) signIn(successor);
   }, [successor?.key]);
-  if (!found || successor) return null;
-  if (!found.keys.includes(member.key)) {
+  if (!(found || isShutOut) || successor) return null;
+  if (isShutOut || !found?.keys.includes(member.key)) {
     if (isJoining) return null;
     return (
       <Notice tone="bad">
         This device can no longer use the account.{" "}
-        <a href={routes.join(member.treasury)}>Set it up again</a>.
+        <a href={routes.join(member.treasury, COOPERATIVE ? member.account : "")}>
+          Set it up again
+        </a>
+        .
       </Notice>
     );
   }
@@ -191,6 +196,8 @@ function ReplacePasskey({
 export function DevicesPage({ member }: { member: Membership }) {
   const keys = useKeys(member);
   const id = useLoad(() => idOf(member.treasury, member.account), [], SETTLED).value;
+  // A gateway finds no member by id.
+  const who = (!COOPERATIVE && id) || member.account;
   const isOld = useOldRules();
   const show = (found: AccountKeys) => (
     <>
@@ -253,13 +260,10 @@ export function DevicesPage({ member }: { member: Membership }) {
       <Loaded from={keys}>{show}</Loaded>
       <Card title="Add a device">
         <p>Scan this with the new one.</p>
-        <SharedLink
-          route={routes.join(member.treasury, id ?? member.account)}
-          label="The code for a new device"
-        />
+        <SharedLink route={routes.join(member.treasury, who)} label="The code for a new device" />
       </Card>
       {member.passkey && (
-        <a href={routes.lostKey(member.treasury, id ?? member.account, member.key)}>
+        <a href={routes.lostKey(member.treasury, who, member.key)}>
           I have lost this device's passkey
         </a>
       )}

@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { type Account, type AccountEntry, type Ballot, Treasury } from "../../client/index.ts";
-import { day, shorten } from "../format.ts";
+import { COOPERATIVE, day, shorten } from "../format.ts";
 import { confirmed, type Loading, node, SETTLED, SLOW, useLoad, useOnChange } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
@@ -19,6 +19,12 @@ function what({ reason, amount, counterparty }: AccountEntry, treasury: string):
   if (reason === "taken_back") return "Taken back by the cooperative";
   const other = counterparty === treasury ? "the cooperative" : shorten(counterparty ?? "");
   return counterparty ? `${amount.startsWith("-") ? "To" : "From"} ${other}` : "Other";
+}
+
+/** A gateway shows a transaction only to its sender. */
+function receiptOf({ transaction, reason, amount }: AccountEntry): string | undefined {
+  const isOwn = amount.startsWith("-") && reason !== "taken_back";
+  return isOwn || !COOPERATIVE ? routes.transaction(transaction ?? "") : undefined;
 }
 
 function Entries({ member }: { member: Membership }) {
@@ -45,7 +51,7 @@ function Entries({ member }: { member: Membership }) {
         <>
           {entries.length === 0 && !earlier && <p class="empty">Nothing yet.</p>}
           {entries.toReversed().map((entry, index) => (
-            <a key={index} class="entry" href={routes.transaction(entry.transaction ?? "")}>
+            <a key={index} class="entry" href={receiptOf(entry)}>
               <span>
                 {what(entry, member.treasury)}
                 <small class="soft">
@@ -116,7 +122,14 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
     !!treasury &&
     (!!(await treasury.cashOutTerms()) || (await treasury.cashOutsOf(who)).length > 0);
   const bank = useLoad(hasBank, [treasury?.address], (has) => (has ? null : SLOW()));
-  const identity = useLoad(async () => treasury?.identity(who), [treasury?.address], SLOW).value;
+  const { value: identity, error } = useLoad(
+    async () => treasury?.identity(who),
+    [treasury?.address],
+    SLOW,
+  );
+  // A gateway tells a retired account only that it is one.
+  const isMoved =
+    error?.includes("moved you") || (identity?.member && identity.member.address !== account);
   const waiting = useLoad(
     async () => treasury && (await cashOutsOf(treasury, account)).coming,
     [treasury?.address, account],
@@ -132,7 +145,7 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
           </span>
         )}
       </Heading>
-      {identity?.member && identity.member.address !== account && (
+      {isMoved && (
         <Notice tone="warn">
           The cooperative has moved you to a new account, which now gets your dividends and has your
           vote. If you cannot use that one, ask the cooperative.
@@ -177,9 +190,11 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
         <a class="button" href={routes.treasury(member.treasury)}>
           The cooperative
         </a>
-        <a class="button" href={routes.account(account)}>
-          Check the proof
-        </a>
+        {!COOPERATIVE && (
+          <a class="button" href={routes.account(account)}>
+            Check the proof
+          </a>
+        )}
       </nav>
     </>
   );

@@ -5,6 +5,7 @@
 // forgotten, since the board may approve any key that it has been given.
 
 import { type Address, addressBytes, type SigningKey } from "../../client/index.ts";
+import { dropPasses } from "../gateway.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "../storage.ts";
 import { enrol, type Membership, unlock } from "./passkey.ts";
 
@@ -38,6 +39,7 @@ export function signIn(membership: Membership): void {
 
 export function signOut(): void {
   keep(MEMBER, null);
+  dropPasses();
   current.value = null;
 }
 

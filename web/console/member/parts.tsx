@@ -2,12 +2,15 @@
 
 import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
-import { type Address, memberAddress, messageOf, Treasury } from "../../client/index.ts";
+import { type Address, memberAddress, messageOf, Refused, Treasury } from "../../client/index.ts";
+import { COOPERATIVE } from "../format.ts";
+import { dropPasses, holdPass, useMayRead } from "../gateway.ts";
 import { confirmed, node, SETTLED, useLoad } from "../node.ts";
 import { Card, Notice, Reason } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
-import { madeFor, signIn, useMembership } from "./membership.ts";
-import { type Membership, recognise } from "./passkey.ts";
+import { routes } from "../routes.ts";
+import { madeFor, signIn, signOut, useMembership } from "./membership.ts";
+import { type Membership, recognise, unlock } from "./passkey.ts";
 
 /** A button for work that takes a while and may fail. It takes no press while it is at work. */
 export function Act(props: {
@@ -83,14 +86,31 @@ export async function idOf(treasury: Address, account: Address): Promise<string 
 
 async function signInWithPasskey(): Promise<void> {
   const { number, treasury, keys, passkey } = await recognise();
-  const register = (await node.contract(treasury))?.info.reads[0];
+  const register = COOPERATIVE
+    ? COOPERATIVE.fund === treasury && COOPERATIVE.register
+    : (await node.contract(treasury))?.info.reads[0];
   if (!register) throw new Error("that passkey is for another cooperative's chain");
   const account = memberAddress(register, number);
   const made = madeFor(account).filter((it) => it.passkey === passkey);
-  const derived = keys.map((key) => ({ account, treasury, key, passkey, isLocal: false }));
-  const held = (await confirmed.accountKeys(account)).keys;
+  const derived = keys.map(({ address: key }) => ({
+    account,
+    treasury,
+    key,
+    passkey,
+    isLocal: false,
+  }));
+  // A gateway answers only the one of them that is the account's.
+  for (const key of keys) await holdPass(account, key);
+  const held = await confirmed.accountKeys(account).then(
+    (found) => found.keys,
+    (error): Address[] => {
+      if (error instanceof Refused && error.code === "denied") return [];
+      throw error;
+    },
+  );
   const membership = [...made, ...derived].find(({ key }) => held.includes(key));
   if (!membership) {
+    dropPasses();
     throw new Error(
       "that passkey does not open your account here. Add this device from one that does, or ask the cooperative for a new key",
     );
@@ -101,19 +121,56 @@ async function signInWithPasskey(): Promise<void> {
 /** Shows its children to a member, and the way in to anyone else. */
 export function ForMember({ children }: { children: (member: Membership) => Children }) {
   const member = useMembership();
-  if (member) return <>{children(member)}</>;
+  return <>{useMayRead(member?.account) && member ? children(member) : <SignIn />}</>;
+}
+
+export function SignIn() {
+  const member = useMembership();
   return (
     <Card title="Sign in">
       <p>
-        If you have set up your account, use your passkey. Otherwise open the link that the
-        cooperative sent you.
+        {member
+          ? "Only you may see your account, so confirm that it is you. That lasts a quarter of an hour."
+          : "If you have set up your account, use your passkey. Otherwise open the link that the cooperative sent you."}
       </p>
-      <Act primary work={signInWithPasskey}>
+      <Act primary work={() => (member ? unlock(member) : signInWithPasskey())}>
         Sign in with your passkey
       </Act>
-      <p class="soft">
-        If you have lost it, open the link from the cooperative again, or ask them for their page.
-      </p>
+      {member ? (
+        <>
+          <a href={routes.lostKey(member.treasury, member.account, member.key)}>
+            I have lost this device's passkey
+          </a>
+          {member.passkey && <Deliberate press={signOut}>Sign in as someone else</Deliberate>}
+        </>
+      ) : (
+        <p class="soft">
+          If you have lost it, open the link from the cooperative again, or ask them for their page.
+        </p>
+      )}
+      {COOPERATIVE && !member && <a href={routes.join(COOPERATIVE.fund)}>New or lost phone</a>}
+      {COOPERATIVE && <a href={routes.key}>I have a key file</a>}
     </Card>
+  );
+}
+
+/** Asks for the address of a member's account. */
+export function AccountForm({ take }: { take: (account: Address) => void }) {
+  const submit = (event: Event) => {
+    event.preventDefault();
+    take(
+      `${new FormData(event.currentTarget as HTMLFormElement).get("account")}`.trim().toLowerCase(),
+    );
+  };
+  return (
+    <form class="stack" onSubmit={submit}>
+      <label class="field">
+        Your account's address
+        <input name="account" required autocapitalize="off" spellcheck={false} />
+      </label>
+      <button type="submit" class="primary">
+        Continue
+      </button>
+    </form>
   );
 }

@@ -18,6 +18,7 @@ import {
   Key,
   type SigningKey,
 } from "../../client/index.ts";
+import { holdPass } from "../gateway.ts";
 
 /** Every key that a passkey has yielded depends on this text, so it never changes. */
 const PRF = { eval: { first: copy(utf8ToBytes("marrowgate member key 1")) } };
@@ -144,13 +145,10 @@ export async function enrol(
   // Some authenticators give the seed only when the passkey is used.
   const mayDerive = made.getClientExtensionResults().prf?.enabled;
   const key = derivedKey(made) ?? (mayDerive ? derivedKey(await confirm(passkey)) : null);
-  return {
-    account,
-    treasury,
-    key: (key ?? pointKey(id, pointOf(made))).address,
-    passkey,
-    isLocal: false,
-  };
+  const own = key ?? pointKey(id, pointOf(made));
+  // The key must be noted whatever happens, and its owner can sign in again.
+  await holdPass(account, own).catch(() => {});
+  return { account, treasury, key: own.address, passkey, isLocal: false };
 }
 
 function pointOf(made: PublicKeyCredential): Uint8Array {
@@ -172,13 +170,20 @@ export async function recognise() {
   return {
     number: new DataView(handle.buffer).getUint32(0),
     treasury: addressOf(handle.slice(4, 36)),
-    keys: (await keysOf(used)).map(({ address }) => address),
+    keys: await keysOf(used),
     passkey: bytesToHex(new Uint8Array(used.rawId)),
   };
 }
 
 /** Asks the member to confirm, and gives their key for one signature. */
-export async function unlock({ key: address, passkey, isLocal }: Membership): Promise<SigningKey> {
+export async function unlock(membership: Membership): Promise<SigningKey> {
+  const key = await confirmedKey(membership);
+  // The signature that it was asked for is worth trying even if the gateway is silent just now.
+  await holdPass(membership.account, key).catch(() => {});
+  return key;
+}
+
+async function confirmedKey({ key: address, passkey, isLocal }: Membership): Promise<SigningKey> {
   const used = passkey ? await confirm(passkey) : null;
   if (!isLocal) {
     const keyIn = async (it: PublicKeyCredential) => {

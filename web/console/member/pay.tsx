@@ -9,6 +9,7 @@ import {
   messageOf,
   parseCoins,
 } from "../../client/index.ts";
+import { READERS } from "../format.ts";
 import { useChain } from "../node.ts";
 import { Card, Heading, Notice } from "../parts/basics.tsx";
 import { parseRoute, routes } from "../routes.ts";
@@ -82,7 +83,7 @@ function TermsForm(props: { terms: Terms; isPayee?: boolean; take: (terms: Terms
         <input name="coins" inputMode="decimal" autocomplete="off" defaultValue={coins} />
       </label>
       <label class="field">
-        Reference, which anyone can read
+        Reference, which {READERS} can read
         <input name="memo" autocomplete="off" defaultValue={referenceIn(parts)} />
       </label>
       {error && <Notice tone="bad">{sentence(error)}</Notice>}

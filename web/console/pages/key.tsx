@@ -3,6 +3,8 @@
 import { useEffect, useState } from "preact/hooks";
 import { Key } from "../../client/index.ts";
 import { forget, type Remembered, remember, useKeys } from "../device.ts";
+import { COOPERATIVE } from "../format.ts";
+import { KeyFileAccount } from "../member/cooperative.tsx";
 import { Copy } from "../member/parts.tsx";
 import { AccountLink, Card, Heading, Notice } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
@@ -108,7 +110,10 @@ export function KeyPage() {
     <>
       <Heading title="Your key" />
       {open ? (
-        <Held key={open.address} held={open} remembered={remembered} />
+        <>
+          <Held key={open.address} held={open} remembered={remembered} />
+          {COOPERATIVE && <KeyFileAccount held={open} />}
+        </>
       ) : (
         <div class="pair">
           <Card title="Use your key">

@@ -3,7 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { listOf, Treasury, type Who } from "../../client/index.ts";
 import { noteVisit } from "../device.ts";
-import { count, shorten } from "../format.ts";
+import { COOPERATIVE, count, shorten } from "../format.ts";
 import { node, SETTLED, SLOW, useChain, useComputations, useLoad } from "../node.ts";
 import {
   AccountLink,
@@ -14,12 +14,13 @@ import {
   Loaded,
   Notice,
   Text,
+  unlessGateway,
 } from "../parts/basics.tsx";
 import { NoMatch, type Statement, useMember, useStatement } from "../parts/member.tsx";
 import { Outgoings } from "../parts/outgoings.tsx";
 import { Progress } from "../parts/progress.tsx";
 import { MemberSearch } from "../parts/search.tsx";
-import { asShown, Stage } from "../parts/stage.tsx";
+import { asShown, type ShownBallot, Stage } from "../parts/stage.tsx";
 import { Arithmetic } from "../parts/statement.tsx";
 import { Paged, PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
@@ -50,7 +51,9 @@ export function InTreasury({
 }
 
 export function TreasuryLink({ treasury: { address } }: { treasury: Treasury }) {
-  return <a href={routes.treasury(address)}>Treasury {shorten(address)}</a>;
+  return (
+    <a href={routes.treasury(address)}>{COOPERATIVE?.name ?? `Treasury ${shorten(address)}`}</a>
+  );
 }
 
 export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Who }) {
@@ -87,7 +90,7 @@ export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Wh
           page.map(({ dividend, ...part }) => (
             <div key={dividend.order.id}>
               <h3>
-                <a href={routes.dividend(treasury.address, dividend.order.id)}>
+                <a href={unlessGateway(routes.dividend(treasury.address, dividend.order.id))}>
                   <Text>{dividend.order.id}</Text>
                 </a>
               </h3>
@@ -119,10 +122,37 @@ function Running({ treasury: { fund, register, ballotBox } }: { treasury: Treasu
   );
 }
 
-async function listBallots(treasury: Treasury) {
+export async function listBallots(treasury: Treasury) {
   const final = await treasury.ballots();
   const confirmed = await treasury.ballots("confirmed");
   return confirmed.map((ballot, index) => asShown(ballot, final[index]));
+}
+
+export function Ballots({ treasury, ballots }: { treasury: Treasury; ballots: ShownBallot[] }) {
+  return (
+    <Card title="Ballots">
+      <PagedTable
+        items={[...ballots].reverse()}
+        empty="None has been opened."
+        columns={[
+          {
+            name: "Question",
+            cell: ({ id, question }) => (
+              <a class="clamp" href={routes.ballot(treasury.address, id)}>
+                <Text>{question.text}</Text>
+              </a>
+            ),
+          },
+          { name: "Name", cell: ({ id }) => <Text>{id}</Text> },
+          {
+            name: "Stage",
+            kind: "number",
+            cell: (ballot) => <Stage treasury={treasury} ballot={ballot} />,
+          },
+        ]}
+      />
+    </Card>
+  );
 }
 
 export function TreasuryPage({ treasury }: { treasury: Treasury }) {
@@ -187,28 +217,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
             <Running treasury={treasury} />
             <div class="pair">
               <div class="stack">
-                <Card title="Ballots">
-                  <PagedTable
-                    items={[...ballots].reverse()}
-                    empty="None has been opened."
-                    columns={[
-                      {
-                        name: "Question",
-                        cell: ({ id, question }) => (
-                          <a class="clamp" href={routes.ballot(address, id)}>
-                            <Text>{question.text}</Text>
-                          </a>
-                        ),
-                      },
-                      { name: "Name", cell: ({ id }) => <Text>{id}</Text> },
-                      {
-                        name: "Stage",
-                        kind: "number",
-                        cell: (ballot) => <Stage treasury={treasury} ballot={ballot} />,
-                      },
-                    ]}
-                  />
-                </Card>
+                <Ballots treasury={treasury} ballots={ballots} />
                 <Card title="Dividends">
                   <PagedTable
                     items={[...dividends].reverse()}

@@ -2,7 +2,7 @@
 
 import type { ComponentChildren as Children } from "preact";
 import { useEffect } from "preact/hooks";
-import { CURRENCY, coins, count, readable, shorten, visible } from "../format.ts";
+import { COOPERATIVE, CURRENCY, coins, count, readable, shorten, visible } from "../format.ts";
 import { type Loading, useChain } from "../node.ts";
 import { routes } from "../routes.ts";
 
@@ -27,7 +27,10 @@ export function Coins({ amount, bare }: { amount: string | bigint; bare?: boolea
   );
 }
 
-function IdLink({ href, id, whole }: { href: string; id: string; whole?: boolean }) {
+/** A gateway has no page of an account, a block or a dividend. */
+export const unlessGateway = (href: string) => (COOPERATIVE ? undefined : href);
+
+function IdLink({ href, id, whole }: { href?: string; id: string; whole?: boolean }) {
   return (
     <a class={whole ? "mono" : "mono short"} href={href} title={id}>
       {whole ? id : shorten(id)}
@@ -36,7 +39,7 @@ function IdLink({ href, id, whole }: { href: string; id: string; whole?: boolean
 }
 
 export function AccountLink({ address, whole }: { address: string; whole?: boolean }) {
-  return <IdLink href={routes.account(address)} id={address} whole={whole} />;
+  return <IdLink href={unlessGateway(routes.account(address))} id={address} whole={whole} />;
 }
 
 export function TransactionLink({ id, whole }: { id: string; whole?: boolean }) {
@@ -44,7 +47,7 @@ export function TransactionLink({ id, whole }: { id: string; whole?: boolean }) 
 }
 
 export function BlockLink({ height }: { height: number | string }) {
-  return <a href={routes.block(height)}>{count(height)}</a>;
+  return <a href={unlessGateway(routes.block(height))}>{count(height)}</a>;
 }
 
 export function ProducerName({ id }: { id: number }) {
@@ -79,7 +82,7 @@ export function Heading(props: {
   children?: Children;
 }) {
   useEffect(() => {
-    document.title = `${visible(props.title)} · Marrowgate`;
+    document.title = `${visible(props.title)} · ${COOPERATIVE?.name ?? "Marrowgate"}`;
   }, [props.title]);
   return (
     <div class="heading">

@@ -1,0 +1,64 @@
+// The console at a gateway, which answers a member only while they show a pass.
+//
+// A pass is signed whenever a key is at hand anyway, so paying or voting also keeps the member signed in.
+// It only reads, and lasts 15 minutes, so the browser stores it for its other tabs.
+
+import { type Address, type Hex, type Invited, PASS_MS, type SigningKey } from "../client/index.ts";
+import { COOPERATIVE } from "./format.ts";
+import { node } from "./node.ts";
+import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
+
+const PASSES = "marrowgate.passes";
+/** A page gives a pass up this long before the gateway would. */
+const MARGIN_MS = 20_000;
+const LOOK_MS = 1_000;
+const MAX_PASSES = 4;
+
+interface Held {
+  account: Address;
+  key: Address;
+  text: Hex;
+  isInvitation: boolean;
+  /** By this device's clock, which need only go at the right pace. */
+  signed: number;
+}
+
+const passes = new Watched<Held[]>([]);
+
+function use(all: Held[]): void {
+  const current = all.filter(({ signed }) => Math.abs(Date.now() - signed) < PASS_MS - MARGIN_MS);
+  if (JSON.stringify(current) === JSON.stringify(passes.value)) return;
+  keep(PASSES, current.length ? JSON.stringify(current) : null);
+  node.showPasses(current.map(({ text }) => text));
+  passes.value = current;
+}
+
+if (COOPERATIVE) {
+  const load = () => use(recall(PASSES, (text) => [...JSON.parse(text)].filter(Boolean)) ?? []);
+  load();
+  onStorageChange(load);
+  setInterval(() => use(passes.value), LOOK_MS);
+}
+
+/** At a gateway, signs a pass for `account`, in place of any for another account. */
+export async function holdPass(account: Address, key: SigningKey, invited?: Invited) {
+  if (!COOPERATIVE) return;
+  const [signed, text] = [Date.now(), await node.signPass(key, account, invited)];
+  const others = passes.value.filter((it) => it.account === account && it.key !== key.address);
+  const own = { account, key: key.address, text, isInvitation: !!invited, signed };
+  use([own, ...others].slice(0, MAX_PASSES));
+}
+
+export function dropPasses(): void {
+  use([]);
+}
+
+/** The account for which this browser has a pass by a key of its own. */
+export function useSignedIn(): Address | null {
+  return useWatched(passes).find((it) => !it.isInvitation)?.account ?? null;
+}
+
+/** Whether the page may read `account`. A node answers anyone. */
+export function useMayRead(account: Address | undefined): boolean {
+  return useSignedIn() === account || !COOPERATIVE;
+}

@@ -1,0 +1,172 @@
+// A member with only a phone, who reaches nothing but a gateway.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { after, type TestContext, test } from "node:test";
+import { Client, Key, Treasury } from "../client/index.ts";
+import { launch, type Visit } from "./browser.ts";
+import { Devnet, PROGRAM } from "./devnet.ts";
+import { claim, phone } from "./phone.ts";
+import { freePort, nginx } from "./proxies.ts";
+import { SmallCoop } from "./small-coop.ts";
+
+const NAME = "Rye & <Sons> Co-op";
+
+const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
+after(() => Promise.all([browser.close(), net.stop()]));
+const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di", "ed"]);
+await coop.run("dividend", "--id", "spring", "50");
+await Promise.all([
+  coop.run("bank offer", "--currency", "EUR"),
+  coop.run("ballot open", "--id", "agm", "Buy the bakery?"),
+]);
+
+async function gateway(t: TestContext, port: number, url: string): Promise<void> {
+  const where = ["--api", net.api, "--listen", `127.0.0.1:${port}`, "--url", url];
+  const words = ["gateway", ...where, "--treasury", coop.fund, "--name", NAME];
+  const child = spawn(PROGRAM, [...words, "--proxy", "127.0.0.1"]);
+  t.after(() => child.kill("SIGKILL") && once(child, "exit"));
+  await once(child.stdout, "data");
+}
+
+async function site(t: TestContext): Promise<string> {
+  const port = await freePort();
+  const server = `location / { proxy_pass http://127.0.0.1:${port}; }`;
+  const { host } = await nginx(t, net, { server, tls: true });
+  await gateway(t, port, `https://console.test:${host.split(":")[1]}`);
+  return `https://${host}`;
+}
+
+async function assertNamed({ page }: Visit): Promise<void> {
+  assert.equal(await page.locator(".brand").textContent(), NAME);
+  await page.waitForFunction((name) => document.title.includes(name), NAME);
+}
+
+for (const [id, hasPrf] of [
+  ["ada", true],
+  ["ben", false],
+] as const) {
+  test(`a member claims, votes, pays and cashes out, ${hasPrf ? "with" : "without"} PRF`, async (t) => {
+    const [device, { link, account }] = await Promise.all([
+      site(t).then((url) => phone(t, browser, url, hasPrf)),
+      coop.invite(id),
+    ]);
+    const [shop, refused] = [Key.generate().address, [] as string[]];
+    await device.follow(link);
+    await device.see(`Member ${id}`);
+    await assertNamed(device);
+    await claim(device, link);
+    await device.see("From the cooperative");
+    device.page.on("response", (it) => it.status() === 403 && refused.push(it.url()));
+    await device.shoot("gateway-home");
+    await assertNamed(device);
+
+    await device.page.getByRole("link", { name: "Vote", exact: true }).click();
+    await device.page.getByLabel("yes").check();
+    await device.press("Sign and vote");
+    await device.see(/Your vote for .* is final/);
+    await assertNamed(device);
+
+    await device.open("pay", shop, "12.50", "order 7");
+    await device.press(/^Pay$/);
+    await device.see("You have paid this.");
+    await assertNamed(device);
+    await device.page.getByRole("link", { name: "See the receipt" }).click();
+    await device.see("Fee paid by");
+
+    await device.open("cash-out");
+    await device.page.getByLabel("Amount").fill("20");
+    await device.press("Continue");
+    await device.press(/^Cash out$/);
+    await device.see("Waits for the next bank run");
+    await assertNamed(device);
+    await device.press("Cancel it");
+    await device.see("Cancelled, and back in your balance");
+    const balances = [account, shop].map(async (it) => (await net.client.account(it)).balance);
+    assert.deepEqual(await Promise.all(balances), ["97500000", "12500000"]);
+
+    await device.open("treasury", coop.fund);
+    await device.see("adds up");
+    await device.see("Buy the bakery?");
+    await device.shoot("gateway-cooperative");
+    for (const page of ["chain", "producers", "block", "board", "dividend", "account"]) {
+      await device.open(page, page === "block" ? 1 : coop.fund, "spring");
+      await device.see("There is no such page.");
+      await assertNamed(device);
+    }
+    assert.deepEqual(refused, []);
+
+    // After a quarter of an hour it shows nothing until the member has confirmed again.
+    await device.page.clock.setSystemTime(Date.now() + 15 * 60_000);
+    await device.page.waitForResponse(/\/v1\/status/);
+    await device.open("member");
+    await device.see("Sign in");
+    await device.miss("order 7");
+    await device.press("Sign in with your passkey");
+    await device.see("order 7");
+    await device.page.evaluate(() => localStorage.clear());
+    await device.page.reload();
+    await device.press("Sign in with your passkey");
+    await device.see("order 7");
+    await device.open("devices");
+    await device.press("Sign out");
+    await device.follow(link);
+    await device.see("The invitation has been used.");
+  });
+}
+
+test("a second device is added by the first, and replaces its own passkey", async (t) => {
+  const [url, { link }] = await Promise.all([site(t), coop.invite("cy")]);
+  const [old, fresh] = [await phone(t, browser, url, true), await phone(t, browser, url, true)];
+  const shown = async ({ page }: Visit) =>
+    (await page.locator('.qr:has(path[d^="M"])').getAttribute("data-link")) ?? "";
+  await claim(old, link);
+  await old.open("devices");
+  await fresh.follow(await shown(old));
+  await fresh.press("Make a passkey");
+  await old.follow(await shown(fresh));
+  await old.press("Yes, add my device");
+  await fresh.see("From the cooperative");
+
+  await fresh.open("devices");
+  await fresh.press("Replace this passkey");
+  await fresh.press("Shut the old passkey out");
+  await fresh.see("Replace this passkey");
+  await fresh.open("member");
+  await fresh.see("From the cooperative");
+  await fresh.open("devices");
+  await fresh.press("Sign out");
+  await fresh.see("Sign in");
+  assert.equal(await fresh.page.evaluate(() => localStorage.getItem("marrowgate.passes")), null);
+});
+
+test("a member with a key file names their account once, and votes", async (t) => {
+  const [url, { key, account }] = await Promise.all([site(t), coop.claimWithKey("di")]);
+  const device = await phone(t, browser, url, true);
+  await device.open("key");
+  await device.useKey(key);
+  await device.page.getByLabel("Your account's address").fill(account);
+  await device.press("Continue");
+  await device.page.getByRole("link", { name: "Buy the bakery?" }).click();
+  await device.page.getByLabel("no").check();
+  await device.press("Sign and vote");
+  await device.see(/Your vote for .* is final/);
+});
+
+test("the client signs a pass, and then reads and pays as that account alone", async (t) => {
+  const [port, { key, account }] = await Promise.all([freePort(), coop.claimWithKey("ed")]);
+  await gateway(t, port, `http://127.0.0.1:${port}`);
+  const client = new Client(`http://127.0.0.1:${port}`);
+  await assert.rejects(client.account(account), { code: "denied" });
+  client.showPasses([await client.signPass(key, account)]);
+  const signer = await client.signer(key, account);
+  const pay = (amount: string) =>
+    client.send(signer.sign({ type: "transfer", to: coop.fund, amount }));
+  assert.equal((await pay("5")).final, true);
+  await assert.rejects(pay("1000000000"), { name: "Refused", code: "cannot_pay" });
+  await assert.rejects(client.account(coop.fund), { code: "denied" });
+  const treasury = (await Treasury.open(client, coop.fund)) ?? assert.fail();
+  assert.equal((await treasury.member({ Address: account }))?.id, "ed");
+  await assert.rejects(treasury.member({ Id: "ada" }), { code: "denied" });
+});
