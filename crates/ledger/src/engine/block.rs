@@ -8,6 +8,7 @@ use marrowgate_types::{Address, Amount, Continuation, Fuel, Timestamp};
 
 use crate::engine::ledger::Ledger;
 use crate::engine::procedures::Procedures;
+use crate::engine::scheduler::estimates::Coming;
 use crate::engine::scheduler::freezing::Freezing;
 use crate::runtime::effort::Effort;
 use crate::runtime::modules::HeldCode;
@@ -61,6 +62,7 @@ pub(crate) struct Block {
     pub(crate) has_cancelled_a_lock: bool,
     /// The most effort for each unit that a new call has had beyond all estimate.
     pub(crate) dearest_unit: u64,
+    pub(crate) coming: Coming,
     pub(crate) code: HeldCode,
 }
 
@@ -96,6 +98,7 @@ impl Block {
             owed_releases: OWED_RELEASES,
             has_cancelled_a_lock: false,
             dearest_unit: 0,
+            coming: Coming::default(),
             code: HeldCode::default(),
         })
     }

@@ -34,11 +34,15 @@ pub(crate) struct CallRules {
     /// Whether a callable contract's migration may be long, and a callee may be told a time before the present.
     /// A call goes by the rules that it has pinned.
     pub(crate) upgrades_lock_callees: bool,
+    /// Whether cheap new calls keep their effort: the lines get less at scale, and a dear call leaves
+    /// room for the far cheaper ones behind it.
+    pub(crate) shields_cheap_calls: bool,
 }
 
 pub(super) const FIRST: CallRules = CallRules::all(false);
 pub(super) const FIFTH: CallRules = CallRules::all(true);
-pub(super) const SIXTH: CallRules = CallRules { upgrades_lock_callees: false, ..FIFTH };
+pub(super) const SIXTH: CallRules =
+    CallRules { upgrades_lock_callees: false, shields_cheap_calls: true, ..FIFTH };
 
 impl CallRules {
     const fn all(holds: bool) -> Self {
@@ -53,6 +57,7 @@ impl CallRules {
             numbers_upgrades: holds,
             names_cancels: holds,
             upgrades_lock_callees: true,
+            shields_cheap_calls: false,
         }
     }
 }

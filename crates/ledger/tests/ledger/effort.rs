@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Admission, Cause, Entry, Refusal, Status, Wait};
-use marrowgate_types::{Action, Address, Amount, Call, MAX_CODE_BYTES, Params, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Call, MAX_CODE_BYTES, Params, Rules, TxId, Units};
 
 use crate::puppet::*;
 
@@ -235,7 +235,28 @@ fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
     send_many(&mut chain, 6_000, &burning(contracts[2]));
     chain.block();
     let ninths = [alone, beside_a_step, new_units(&chain)].map(|it| (9 * it).div_ceil(MOST_IN_ALL));
-    assert_eq!(ninths, [9, 7, 3]);
+    assert_eq!(ninths, [9, 7, 6]);
+}
+
+#[test]
+fn a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload() {
+    let parked = |rules, waiting, dear| {
+        let params = Params { ordinary_units: Units(24_000_000), ..Params::default() };
+        let mut chain = funded_under(rules, params);
+        let contracts = puppets(&mut chain, 3, 0);
+        send_many(&mut chain, waiting, &burning(contracts[0]));
+        chain.block();
+        send_many(&mut chain, dear, &capped(script().forever().on(contracts[1]), 2_000));
+        let cheap = send_many(&mut chain, 2_000, &capped(script().idle(60).on(contracts[2]), 150));
+        for index in 0..20_000 {
+            chain.send(alice(), Action::Transfer { to: member(index), amount: Amount(1) });
+        }
+        chain.block().parked().filter(|id| cheap.contains(id)).count()
+    };
+    for (waiting, dear) in [(4_000, 0), (0, 200)] {
+        assert_eq!(parked(Rules::CURRENT, waiting, dear), 0);
+        assert!(parked(Rules::FIFTH, waiting, dear) > 0);
+    }
 }
 
 #[test]
@@ -249,7 +270,7 @@ fn at_scale_a_line_gives_way_for_one_block_after_a_heavy_one() {
         chain.block();
         [(); 2].map(|()| (9 * calls_run(&mut chain).1 + MOST_IN_ALL / 2) / MOST_IN_ALL)
     };
-    assert_eq!([30_000, 120_000].map(released_after), [[6, 6], [2, 6]]);
+    assert_eq!([30_000, 120_000].map(released_after), [[3, 3], [2, 3]]);
 }
 
 #[test]

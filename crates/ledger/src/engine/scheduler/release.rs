@@ -26,8 +26,8 @@ const TURN: u64 = 1_000_000;
 /// Finding a line, and putting it back in the queues.
 const TURN_CHANGE: u64 = 30_000;
 
-/// Once new calls have had half of their effort, one runs only if this many like it would fit. So
-/// dear calls leave the rest to cheap ones, wherever those lie in the block.
+/// Once new calls have had half of their effort, one runs only if this many like it would fit, beside the
+/// far cheaper ones that follow it. So dear calls leave the rest to cheap ones, wherever those lie in the block.
 const ROOM: u64 = 16;
 /// Ordinary writes count as up to this many times the estimate of their call.
 const SURPRISE: u64 = 4;
@@ -76,7 +76,8 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     let (code_hash, cancels, bytes_to_load) = row.unwrap_or((Hash::ZERO, 0, 0));
     let most = estimates::of_first_run(world, bytes_to_load, call.max_units);
     let units = call.max_units.min(block.first_step.to_units()).0;
-    let needed = (ROOM * most).max(2 * block.dearest_unit * units);
+    let for_cheaper = block.coming.reach(world, call.max_units);
+    let needed = (ROOM * most).max(2 * block.dearest_unit * units) + for_cheaper;
     let has_room = block.effort.left() > needed.min(block.effort.offered() / 2);
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);

@@ -10,6 +10,7 @@
 
 use marrowgate_types::{Params, Transaction, Units};
 
+use super::estimates::Coming;
 use super::release::{grant_places, release, serve_reserved};
 use crate::Result;
 use crate::engine::block::Block;
@@ -42,6 +43,7 @@ pub(crate) struct Shares {
     /// if calls are ready.
     pub(crate) steps: u64,
     /// The steps and the lines together: six tenths, so that a line moves faster than calls run without one.
+    /// At scale that falls to three, which leaves new transactions over four, and extensions give the lines more.
     pub(crate) helping: u64,
     /// Each further helping: two tenths, since a node cannot leave one half done.
     pub(crate) extension: u64,
@@ -68,12 +70,13 @@ impl Shares {
         let (tenth, scale) = (tenth(world), Scale::of(&world.charter.params));
         let is_short = world.charter.params.block_time_ms < SHORT_SLOT_MS;
         let least_folding = 10 * tenth / if is_short { 40 } else { 16 };
+        let shields = world.rulebook.calls.shields_cheap_calls;
         Self {
             block: 9 * tenth,
             least_folding,
             folding: scale.up(least_folding).min(3 * tenth),
             steps: scale.down(4 * tenth).max(2 * tenth),
-            helping: 6 * tenth,
+            helping: if shields { scale.down(6 * tenth).max(3 * tenth) } else { 6 * tenth },
             extension: 2 * tenth,
             new: scale.up(5 * tenth),
             new_calls: 10 * tenth / 8,
@@ -161,6 +164,7 @@ pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Res
     let share = shares.new.min(shares.block.saturating_sub(ahead));
     let weight = block.effort.spend_on_handling(transactions);
     block.effort.offer(share.saturating_sub(block.effort.spent() - ahead).max(shares.new_calls));
+    block.coming = Coming::of(&block.world, transactions);
     block.apply_all(transactions)?;
     if block.has_cancelled_a_lock {
         block.effort.offer(block.effort.left().min(shares.new_calls));

@@ -1,0 +1,23 @@
+# F2820: token calls and votes are parked in the large day's surge
+
+**Found by** the bench, with release 0.5.0: 1,599 calls on one producer, and 38 among 60. Each waited a block or more. None was lost.
+
+**What was measured.** A day of a million members parked none, but a log of each block's effort showed two near misses. The surge's 2,000 calls counted as about 200 ms a block.
+
+| Block | Ahead of the slot, ms | Offered to new calls | They took |
+| --- | --- | --- | --- |
+| a usual one | 97 | 1,535 | 195 |
+| a line is released | 1,200 | 435 | 204 |
+| the list's pages arrive | 97 | 1,323 | 1,292 |
+
+**Causes.**
+
+1. A released line took six tenths of the slot, and folding up to 300 ms more. New calls then had only their floor of 250 ms, and among 25 million members each counts as more.
+2. A dear call left room for 16 of its own kind, which is 144 ms. The cheap calls behind it in the block could need more.
+
+Both were reproduced in the ledger. Which of them parked the calls of the two large runs is not known.
+
+**Fix,** under rules 6. At scale the steps and the lines get three tenths, and extensions give them the rest. Once half of the new calls' effort is used, a dear call also leaves room for the far cheaper ones that follow it.
+A higher floor for new calls was not chosen, since a block could then count as more than its slot.
+
+**Test.** `a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload` in `crates/ledger/tests/ledger/effort.rs` has both cases. Rules 5 park calls in each.
