@@ -4,6 +4,7 @@ use std::io::{self, StdoutLock, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use marrowgate_client::Error;
+use marrowgate_client::api::ErrorCode;
 use serde_json::json;
 
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
@@ -35,7 +36,9 @@ pub(crate) fn print_error(error: &anyhow::Error) {
     }
     let mut object = json!({ "error": format!("{error:#}") });
     let of_client = error.chain().find_map(|cause| cause.downcast_ref::<Error>());
-    if let Some(code) = of_client.and_then(Error::code) {
+    if let Some(Error::OutcomeUnknown { id, .. }) = of_client {
+        (object["code"], object["id"]) = (json!(ErrorCode::InDoubt), json!(id));
+    } else if let Some(code) = of_client.and_then(Error::code) {
         object["code"] = json!(code);
     }
     // Standard error has the message too.

@@ -166,6 +166,9 @@ impl Freshness {
                 "the chain has stopped, or this node is cut off from it and behind: it is at block \
                  {height}, and has had no word from a majority of the producers for {seconds} s"
             ),
+            Activity::Distrusting => {
+                format!("the node is {}: its log says what to check", self.activity)
+            }
             Activity::Connecting => {
                 "the node has yet to hear how far the chain has come, and may be behind".into()
             }

@@ -88,6 +88,11 @@ impl Pin {
         !matches!(self.belief, Belief::Awaits(_))
     }
 
+    /// Whether the node has had all that its peers showed, and that lacked a trusted committee.
+    pub(crate) fn is_missed(&self) -> bool {
+        self.has_reported && !self.is_met()
+    }
+
     /// Whether the node follows any change from here on.
     pub(crate) fn is_settled(&self) -> bool {
         matches!(self.belief, Belief::Settled)

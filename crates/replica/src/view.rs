@@ -125,6 +125,8 @@ pub enum Activity {
         /// How long the rest would take at the rate so far, once there is one.
         left_ms: Option<u64>,
     },
+    /// The chain that its peers show has not had the committee that it trusts.
+    Distrusting,
     /// It has heard nothing of the chain for a few slots, so what it has may be stale.
     CutOff,
     /// It is ready, and has recent word that it lacks nothing.
@@ -141,6 +143,7 @@ impl fmt::Display for Activity {
                 write!(f, "fetching the state of block {target}: {here} of about {all} MB")?;
                 left_ms.map_or(Ok(()), |ms| write!(f, ", about {} s left", ms.div_ceil(1_000)))
             }
+            Self::Distrusting => write!(f, "on a chain that has not had its trusted committee"),
             Self::CutOff => write!(f, "cut off, or the chain has stopped"),
             Self::Current => write!(f, "current"),
         }

@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{TransactionInfo, TxStatus};
 use marrowgate_client::{Client, NonceUse};
 use marrowgate_payments::is_cancel;
-use marrowgate_types::{Action, Address, Nonce, TxId};
+use marrowgate_types::{Action, Address, Nonce, Rules, TxId};
 use serde_json::json;
 
 use self::copies::Order;
@@ -69,6 +69,9 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
         }
         ended = refuse_if_ended(&user);
     }
+    if cancel.failure.is_none() && !user.is_some_and(is_open) {
+        tell_of_withdrawal(&client).await;
+    }
     if let (None, Some(order)) = (&cancel.failure, order) {
         order.end_copies(&session).await?;
     }
@@ -88,6 +91,7 @@ async fn settle_used(
     if let Some(order) = order.as_ref().filter(|_| id == user.id)
         && let Some(cancel) = order.withdraw_stop(session).await.transpose()
     {
+        tell_of_withdrawal(&client).await;
         return Some(cancel.and_then(|cancel| report(session, nonce, &cancel)));
     }
     if !is_void(&client, user, nonce).await {
@@ -131,6 +135,16 @@ async fn nonce_of(
         show::how_to_sign_for(owner)
     );
     Ok(nonce)
+}
+
+/// The ledger cannot know what an unused nonce was meant for, so its cancel ends every order of its signer.
+async fn tell_of_withdrawal(client: &Client) {
+    if !client.chain().await.is_ok_and(|it| it.rules < Rules::SIXTH) {
+        eprintln!(
+            "note: if this key is on a board, such a cancel also withdraws its open approvals of \
+             upgrades, stops, invitations and other orders. Give again those that you still want"
+        );
+    }
 }
 
 fn is_open(call: &TransactionInfo) -> bool {

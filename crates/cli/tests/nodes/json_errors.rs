@@ -29,3 +29,15 @@ async fn a_nodes_refusal_keeps_its_code() {
     assert!(!refused.succeeded);
     assert_eq!(refused.json()["code"], "cannot_pay", "{}", refused.out);
 }
+
+#[test]
+fn an_unknown_outcome_is_told_from_a_failure() {
+    let net = Network::start(&Plan::new(2, 0, Params { block_time_ms: 100, ..Params::default() }));
+    let payee = marrowgate_types::Address([7; 32]);
+    net.json(&format!("transfer {payee} 1"));
+    net.devnet.node(1).kill().unwrap();
+    let ran = net.run(&format!("--json transfer {payee} 2 --timeout 2s --api {}", net.apis(&[0])));
+    let error = ran.json();
+    assert_eq!(error["code"], "in_doubt", "{error}");
+    assert!(ran.err.contains(&format!("sending transaction {}", error["id"].as_str().unwrap())));
+}

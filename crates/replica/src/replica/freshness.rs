@@ -125,7 +125,10 @@ impl Replica {
 
     pub(super) fn activity(&self) -> Activity {
         let (around, now) = (self.around_readiness(), self.port.clocks.steady);
-        let usual = || self.readiness.activity(&around, &self.pulses, now, self.port.uptime_ms);
+        let usual = || match self.pin.is_missed() {
+            true => Activity::Distrusting,
+            false => self.readiness.activity(&around, &self.pulses, now, self.port.uptime_ms),
+        };
         self.syncer.activity(self.port.uptime_ms).unwrap_or_else(usual)
     }
 }

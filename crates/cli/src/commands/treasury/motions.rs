@@ -255,8 +255,8 @@ pub(super) async fn is_done(books: &Books, id: Hash) -> anyhow::Result<bool> {
         Some(MotionFate::Pending) => "this has only just been proposed: run the command again",
         Some(MotionFate::Revoked) => "this proposal was revoked, and was not carried out",
         Some(MotionFate::Lapsed) => {
-            "this proposal has lapsed, and was not carried out. Its time has passed, or the officers \
-             or the chain's rules have changed"
+            "this proposal has lapsed, and was not carried out. Its time has passed, the officers or \
+             the chain's rules have changed, or the chain was restarted"
         }
         None => {
             "no such proposal is pending, and a node of 0.4.0 cannot tell whether it was carried \

@@ -278,9 +278,29 @@ impl Planner<'_> {
             ensure!(is_present, "{}: it may mean {:?}, so write that", missing(), member.id);
             plan.changes.push(change);
         }
+        if self.reason == (Reason::Correct { not_lost: false }) {
+            self.refuse_retired(&plan.changes).await?;
+        }
         // Officers who list the same members in another order approve the same proposal.
         plan.changes.sort_by_cached_key(marrowgate_types::encode);
         Ok(plan)
+    }
+
+    /// It names every retired address, because one `--not-lost` answers for them all.
+    async fn refuse_retired(&self, changes: &[Change]) -> anyhow::Result<()> {
+        let lookups = changes.iter().filter_map(Change::arrival).map(async |(id, address)| {
+            let left = self.books.reader.identity(&Who::Address(address)).await?.and_then(|it| it.left);
+            anyhow::Ok(left.is_some_and(Cause::retires).then(|| {
+                format!(
+                    "{address} is retired, so its key may be lost or stolen. Check that member {id:?} \
+                     has that key, and nobody else does.\n"
+                )
+            }))
+        });
+        let found: Vec<_> = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        let doubts = String::from_iter(found.into_iter().flatten());
+        ensure!(doubts.is_empty(), "nothing was sent: {doubts}If all that is so, add --not-lost");
+        Ok(())
     }
 
     async fn leaver(&self, number: u64, id: String) -> anyhow::Result<Option<Member>> {
@@ -324,19 +344,7 @@ impl Planner<'_> {
             }
             // An earlier release may have passed the address on, and the cash-outs from it wait for this.
             Reason::Correct { .. } if is_there && reader.stated(address).await?.is_some() => None,
-            Reason::Correct { not_lost } => {
-                let left = async || {
-                    anyhow::Ok(
-                        reader.identity(&Who::Address(address)).await?.and_then(|it| it.left),
-                    )
-                };
-                ensure!(
-                    not_lost || !left().await?.is_some_and(Cause::retires),
-                    "nothing was sent: {address} is retired, so its key may be lost or stolen. Check the address. \
-                     If member {id:?} has that key and nobody else does, add --not-lost"
-                );
-                Some(Change::Correct { id, address })
-            }
+            Reason::Correct { .. } => Some(Change::Correct { id, address }),
             _ if is_there => None,
             _ => Some(match reader.identity(&Who::Address(address)).await? {
                 Some(Identity { number: last, left: Some(cause), .. })

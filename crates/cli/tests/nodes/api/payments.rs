@@ -85,7 +85,9 @@ fn a_transfer_that_a_dead_node_holds_is_cancelled_through_another() {
 
     let refused = net.run(&pay);
     let nonce = word_after(&refused, "cancel --nonce").trim_end_matches(['`', ':']).to_owned();
-    assert_eq!(net.json(&format!("cancel {id}"))["cancelled"], true);
+    let cancel = net.run(&format!("--json cancel {id}"));
+    assert!(cancel.succeeded && cancel.err.contains("withdraws its open approvals"));
+    assert_eq!(cancel.json()["cancelled"], true);
     assert_eq!(net.json(&format!("cancel --nonce {nonce}"))["cancelled"], true);
     let made = net.json(&pay);
     net.devnet.heal();
