@@ -45,8 +45,8 @@ export interface InLine extends Word {
 
 /** Enough for the checks with which a payout begins. */
 export const TRIAL_UNITS = 5_000;
-/** In the fund's refusals of an approval that is revoked, or was signed for an earlier record date. */
-const VOID = /you have revoked this approval|the register has changed since/;
+/** In the fund's refusals of an approval that is revoked, or was signed on lost blocks or for an earlier record date. */
+const VOID = /you have revoked this approval|a restart has lost|the register has changed since/;
 
 export const has = ({ methods }: Contract, view: string) =>
   methods.some(({ name }) => name === view);

@@ -23,7 +23,7 @@ use marrowgate_treasury_types::{
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::layout::{
     BEFORE_RULES_4_MS, CASH_OUT_OFFER, Departure, FORMER, RECOVERY, Register, STAFF, STATED, TERM,
-    TOTALS, Term,
+    TERM_MS, TOTALS, Term,
 };
 use treasury_core::panels::{self, PANELS};
 use treasury_core::{Added, page};
@@ -461,7 +461,9 @@ fn take(action: RegisterAction) -> Summary {
             REGISTER.summary()
         }
         RegisterAction::SetOfficers(officers) => {
-            let since_ms = Added(Some(context().time_ms));
+            let time_ms = context().time_ms;
+            let since_ms = Added(Some(time_ms));
+            TERM_MS.set(&time_ms);
             TERM.set(&Term { number: REGISTER.term().number + 1, officers, since_ms });
             REGISTER.summary()
         }

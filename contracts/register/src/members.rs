@@ -11,7 +11,7 @@ use marrowgate_treasury_types::{
 };
 use treasury_core::layout::{
     ADDRESSES, Counts, Departure, Detail, FORMER, HANDED_ON_AT, HANDOVERS, HOLDINGS, Holding,
-    LATEST, RENAMES, SHARED_IDS, SUMMARY, Seat, TOTALS, TRACES, Trace, key_of,
+    LATEST, RENAMES, REVISION_MS, SHARED_IDS, SUMMARY, Seat, TOTALS, TRACES, Trace, key_of,
 };
 use treasury_core::{Added, Id};
 
@@ -57,6 +57,7 @@ impl Edit {
         }
         self.summary.revision += 1;
         self.counts.changed_ms = self.time_ms;
+        REVISION_MS.insert(&self.summary.revision, &self.time_ms);
         if self.summary.unfinished_import().is_none() {
             self.counts = Counts { awaits: false, inherited: false, ..self.counts };
         }

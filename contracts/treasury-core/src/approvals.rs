@@ -13,7 +13,7 @@ use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::prelude::*;
 use marrowgate_sdk::{Cancelled, origin};
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Decision, Fate, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
+    BallotAction, Basis, Decision, Fate, FundAction, IS_LOST, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
     NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, proposal_id,
 };
 
@@ -21,7 +21,7 @@ pub use crate::cancels::Place;
 use crate::cancels::{self, Approval};
 use crate::layout::{Register, Term};
 use crate::record_dates::{self, Record};
-use crate::{Added, page, waiting};
+use crate::{Added, history, page, waiting};
 
 #[collection]
 const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
@@ -33,9 +33,6 @@ const REVOKED: Map<(ProposalId, Address), u32> = Map::new(b'w');
 const ABANDONED: Map<ProposalId, ()> = Map::new(b'G');
 /// Stands in [`REVOKED`] for every proposal.
 const EVERY_PROPOSAL: ProposalId = [0; 32];
-
-/// A tick of the revocations' clock is 2,048 ms, so that its 31 bits last until 2109.
-const TICK_BITS: u32 = 11;
 
 /// The length of the [`Basis`] that ends a call's input.
 const BASIS_BYTES: usize = 20;
@@ -145,6 +142,8 @@ pub enum Lapse {
     Unrecorded,
     /// Its own officer has taken it back.
     Revoked,
+    /// The chain's history, at a restart.
+    Restart,
     /// The rules, since others' approvals were recorded.
     Upgrade,
     /// The rules, since this one was signed, or it names no basis.
@@ -161,6 +160,7 @@ impl Lapse {
             Self::Unrecorded => "the first release may have changed the register or the officers",
             Self::Upgrade => "the chain has been upgraded",
             Self::Release => fail!("{NEEDS_CURRENT_BASIS}"),
+            Self::Restart => fail!("{IS_LOST}"),
             Self::Revoked => fail!("{IS_REVOKED}"),
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")
@@ -178,10 +178,9 @@ fn revocations() -> u32 {
     REVOCATION_COUNT.get().unwrap_or(0) | Basis::FIRST.revocations
 }
 
-/// The count keeps up with the clock, so that it passes whatever it had reached in blocks that a restart has lost.
+/// The count keeps up with the clock, so that it passes every stamp so far, even those of lost blocks.
 fn count_revocation(id: ProposalId) {
-    let clock = (context().time_ms >> TICK_BITS) as u32 | Basis::FIRST.revocations;
-    let count = clock.max(revocations() + 1);
+    let count = history::stamp(Some(context().time_ms)).max(revocations()) + 1;
     REVOCATION_COUNT.set(&count);
     REVOKED.insert(&(id, context().caller), &count);
 }
@@ -199,6 +198,15 @@ impl Present {
         let (cancels, revocations) = (origin().cancels as u32, revocations());
         let basis = Basis { revision: summary.revision, term: term.number, cancels, revocations };
         Self { register, term, basis }
+    }
+
+    /// Whether a part of `given` that bears on `action` names an event which this history lacks.
+    fn is_foreign(&self, action: &impl Action, given: Basis) -> bool {
+        let revision =
+            if action.reads_members() || action.has_record_date() { given.revision } else { 0 };
+        let cancels = if action.lapses_on_cancel() { given.cancels } else { 0 };
+        revision > self.basis.revision
+            || history::latest_event(self.register, revision, cancels) > given.revocations
     }
 
     fn lapse<A: Action>(&self, action: &A, given: Basis, which: Approval) -> Option<Lapse> {
@@ -257,7 +265,9 @@ impl<A: Action> Approvals<A> {
 
     /// What an approval that is signed now should name.
     pub fn basis(&self) -> Basis {
-        Present::of(self.register).basis
+        let now = Present::of(self.register).basis;
+        let stamp = history::latest_event(self.register, now.revision, now.cancels);
+        Basis { revocations: now.revocations.max(stamp), ..now }
     }
 
     /// Adds the caller's approval of `action` on the basis `given`, and takes the action if that
@@ -335,6 +345,9 @@ impl<A: Action> Approvals<A> {
         let is_revoked = |id| REVOKED.get(&(id, context.caller)) > Some(basis.revocations);
         if is_revoked(id) || is_revoked(EVERY_PROPOSAL) {
             Lapse::Revoked.fail();
+        }
+        if basis.is_current() && present.is_foreign(action, basis) {
+            Lapse::Restart.fail();
         }
         (id, basis)
     }

@@ -80,6 +80,12 @@ pub const TOTALS: Map<u64, (u64, u128, u64)> = Map::new(b'S');
 /// The officers. The ledger reads them too, as the board of all three contracts.
 #[collection]
 pub const TERM: Value<Term> = Value::new(b'o');
+/// When the register reached each revision, since rules 6.
+#[collection]
+pub const REVISION_MS: Map<u64, u64> = Map::new(b'A');
+/// When the officers last changed, if that was since rules 6.
+#[collection]
+pub const TERM_MS: Value<u64> = Value::new(b'0');
 /// Everyone whom the board has appointed.
 #[collection]
 pub const STAFF: Map<Address, Post> = Map::new(b'9');

@@ -6,6 +6,7 @@
 mod added;
 pub mod approvals;
 mod cancels;
+mod history;
 mod id;
 pub mod identity;
 pub mod labels;

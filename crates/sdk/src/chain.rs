@@ -83,9 +83,8 @@ impl Cancelled {
 /// The call whose cancel raised [`Origin::cancels`] from `count`. The chain forgets one that only waited
 /// after 64 further cancels. It gives none for a stop by the board, or for a cancel under rules 4.
 pub fn cancelled(count: u64) -> Option<Cancelled> {
-    let (mut key, mut value) = (*b"\0cancel\0\0\0\0\0\0\0\0", [0; 1024]);
-    key[7..].copy_from_slice(&count.to_le_bytes());
-    let len = host::storage_get(0, &key, &mut value)?;
+    let mut value = [0; 1024];
+    let len = read_cancel(count, &mut value)?;
     // By hand, since a derived decoder adds kilobytes to a module, which each of its calls pays for.
     let (&was_running, rest) = value.get(..len)?.split_first()?;
     let (&after_last_running, rest) = rest.split_first_chunk()?;
@@ -103,6 +102,19 @@ pub fn cancelled(count: u64) -> Option<Cancelled> {
         input,
         input_end: take_list(&mut rest, 1)?.into(),
     })
+}
+
+/// When a cancel or a stop raised [`Origin::cancels`] from `count`. The chain forgets it after 128 further
+/// ones, and has none from before rules 6.
+pub fn cancelled_ms(count: u64) -> Option<u64> {
+    let mut value = [0; 8];
+    read_cancel(count | 1 << 63, &mut value).map(|_| u64::from_le_bytes(value))
+}
+
+fn read_cancel(number: u64, value: &mut [u8]) -> Option<usize> {
+    let mut key = *b"\0cancel\0\0\0\0\0\0\0\0";
+    key[7..].copy_from_slice(&number.to_le_bytes());
+    host::storage_get(0, &key, value)
 }
 
 #[inline(never)]

@@ -12,6 +12,10 @@ pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 pub const IS_REVOKED: &str = "you have revoked this approval, or voided it with a later command: \
     to give it again, send it with the present basis, as the `treasury` commands do";
 
+/// What an approval fails with if its basis is that of another history.
+pub const IS_LOST: &str = "the approval has lapsed, because it was signed on blocks that a restart has \
+    lost: give it again";
+
 /// What an approval fails with if it names no basis, or one from before the move to rules 4.
 pub const NEEDS_CURRENT_BASIS: &str = "the approval has lapsed, because it does not name a basis of \
     this release: send it with `propose_on` or `approve_on` and the result of the view `basis`, as the \
@@ -52,8 +56,8 @@ pub struct Basis {
     pub term: u32,
     /// How many of the contract's calls have been cancelled or stopped, running or an officer's.
     pub cancels: u32,
-    /// Rises with each revocation that the contract takes, and has the top bit set. It bears only on approvals
-    /// that were revoked. Bases of earlier releases lack the top bit, and those of 0.2.0 have 0.
+    /// Dates the basis: it rises with each revocation, and is no earlier than the events that the other fields
+    /// count. It has the top bit set. Bases of earlier releases lack the top bit, and those of 0.2.0 have 0.
     pub revocations: u32,
 }
 

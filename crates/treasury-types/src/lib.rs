@@ -24,8 +24,8 @@ mod staff;
 mod terms;
 
 pub use approval::{
-    Basis, Decision, Fate, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, NEEDS_CURRENT_BASIS,
-    Officers, Proposal, ProposalId, RecordDate, proposal_id,
+    Basis, Decision, Fate, IS_LOST, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE,
+    NEEDS_CURRENT_BASIS, Officers, Proposal, ProposalId, RecordDate, proposal_id,
 };
 pub use ballot::{
     Ballot, BallotAction, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES,

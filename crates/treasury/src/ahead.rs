@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
-use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
+use marrowgate_treasury_types::{IS_LOST, IS_REVOKED, proposal_id, skeleton};
 use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Nonce, Rules, TxId};
 
 use crate::reader::view;
@@ -322,12 +322,13 @@ pub(crate) async fn is_void(
         }
     }
     let may_be_too_early = order.kind.pays_members() && then.revision < now.revision;
-    if then.revocations >= now.revocations && !may_be_too_early {
+    if then.revocations == now.revocations && !may_be_too_early {
         return Ok(false);
     }
     let failure = trial(client, officer, approval).await?.failure;
-    Ok(failure
-        .is_some_and(|it| [IS_REVOKED, HAS_LATER_DATE].iter().any(|why| it.message.contains(why))))
+    Ok(failure.is_some_and(|it| {
+        [IS_REVOKED, IS_LOST, HAS_LATER_DATE].iter().any(|why| it.message.contains(why))
+    }))
 }
 
 async fn trial(client: &Client, sender: Address, call: &Call) -> Result<Simulation, Error> {

@@ -225,6 +225,9 @@ impl Block {
             let record = record(&mut self.world)?;
             self.world.facts.add_cancel(contract, count, record)?;
         }
+        if self.world.rulebook.has_conditions {
+            self.world.facts.date_cancel(contract, count, self.world.time)?;
+        }
         Ok(())
     }
 

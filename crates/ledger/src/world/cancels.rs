@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Value;
-use marrowgate_types::{Address, Hash, Height, Nonce, encode};
+use marrowgate_types::{Address, Hash, Height, Nonce, Timestamp, encode};
 
 use crate::world::facts::Facts;
 use crate::world::prepaid::Prepaid;
@@ -21,6 +21,10 @@ const CANCEL: u8 = 8;
 const KEY: &[u8] = b"\0cancel";
 /// For so many further cancels, that of a waiting call is kept.
 const REMEMBERED: u64 = 64;
+/// Added to a count, it names the time of that cancel.
+const TIME_OF: u64 = 1 << 63;
+/// For so many further cancels, the time of one is kept.
+const DATED: u64 = 2 * REMEMBERED;
 const INPUT_BYTES: usize = 128;
 const END_BYTES: usize = 32;
 /// How many of the calls before a waiting one are looked at.
@@ -82,6 +86,18 @@ impl Facts {
         let call = call.map(|call| Cancelled { after_last_running, ..call });
         let new = call.map(|call| (key(count), Some(Value::new(encode(&call)))));
         self.0.update(forgotten.into_iter().chain(new))
+    }
+
+    /// Records when a cancel or a stop has raised a contract's cancels from `count`.
+    pub(crate) fn date_cancel(
+        &mut self,
+        contract: Address,
+        count: u64,
+        time: Timestamp,
+    ) -> Result<()> {
+        let key = |count: u64| encode(&(CANCEL, contract, TIME_OF | count));
+        let forgotten = count.checked_sub(DATED).map(|old| (key(old), None));
+        self.0.update(forgotten.into_iter().chain([(key(count), Some(Value::new(encode(&time))))]))
     }
 
     pub(crate) fn cancel(&self, contract: Address, count: u64) -> Result<Option<Vec<u8>>> {
