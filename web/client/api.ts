@@ -337,9 +337,9 @@ export type Order =
   | { type: "void_batch"; inviter: Address }
   | { type: "void_invitations"; members: number[] }
   | { type: "replace_keys"; member: number; key: Address }
-  | { type: "take_back"; inviter: Address; members: number[]; to: Address }
+  | { type: "take_back"; inviter: Address; members: number[]; to: Address; most?: Amount }
   | { type: "set_allowance"; amount: Amount; period_ms: Whole }
-  | { type: "empty_sponsor"; to: Address };
+  | { type: "empty_sponsor"; to: Address; most?: Amount };
 
 export interface Motion {
   guardian: Address;

@@ -12,7 +12,7 @@ import { type Basis, has, isLast, proposalId, wordOf } from "./line.ts";
  */
 export type Fate = MotionFate | "unfinished" | "replaced" | "given up" | "done by another";
 
-/** The calls that are carrying proposals out. A contract lists those as pending until they end. */
+/** The calls that may be carrying proposals out. A contract lists those as pending until they end. */
 export async function runningProposals(
   client: Client,
   board: Board,

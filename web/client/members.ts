@@ -114,6 +114,7 @@ export function encodeMotion({ guardian, until, order }: Motion): Bytes {
 
 function encodeOrder(order: Order): Bytes {
   const number = (value: number) => integer("u32", value);
+  const most = "most" in order && order.most != null ? [integer("u128", order.most)] : [];
   switch (order.type) {
     case "invite":
       return variant(
@@ -131,14 +132,15 @@ function encodeOrder(order: Order): Bytes {
       return variant(3, number(order.member), addressBytes(order.key));
     case "take_back":
       return variant(
-        4,
+        most.length ? 7 : 4,
         addressBytes(order.inviter),
         list(order.members, number),
         addressBytes(order.to),
+        ...most,
       );
     case "set_allowance":
       return variant(5, integer("u128", order.amount), integer("u64", order.period_ms));
     case "empty_sponsor":
-      return variant(6, addressBytes(order.to));
+      return variant(most.length ? 8 : 6, addressBytes(order.to), ...most);
   }
 }

@@ -42,7 +42,7 @@ test("a payout that runs is not shown as lacking an approval", async (t) => {
   await tab.open("proposal", coop.fund, proposal);
   await tab.see("Proposals");
   assert.equal((await net.client.transaction(payout.id))?.status, "running");
-  await tab.see("Approved, and being carried out");
+  await tab.see("An approval is running, and may be carrying this out");
   await omits(tab, /\b1 of 2\b/);
 });
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Key, memberAddress, Treasury } from "../client/index.ts";
+import { Board, Key, memberAddress, Treasury } from "../client/index.ts";
 import { launch, visit } from "./browser.ts";
 import { crowd, Devnet, until } from "./devnet.ts";
 import { claim, phone, site } from "./phone.ts";
@@ -12,7 +12,7 @@ import { card, omits, says } from "./words.ts";
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
 
-test("an approval takes a second look if its figure has changed since it was shown", async (t) => {
+test("a take-back moves no more than its approvers saw", async (t) => {
   const [ann, bob] = [await net.key(), await net.user("100")];
   const coop = await SmallCoop.create(net, ["ada"]);
   const treasury = (await Treasury.open(net.client, coop.fund)) ?? assert.fail();
@@ -24,7 +24,28 @@ test("an approval takes a second look if its figure has changed since it was sho
   await tab.open("proposal", coop.fund, proposal);
   await tab.useKey(ann);
   await says(tab, /^5\.00 coins$/);
+  await says(tab, /Move up to 5\.00 coins of the sponsor/);
   await net.run("transfer", memberAddress(treasury.register.info.address, 0), "400");
+  await tab.press("Sign and approve");
+  await until(async () => (await net.client.account(coop.fund)).balance === "1005000000");
+});
+
+test("an approval takes a second look if its figure has changed since it was shown", async (t) => {
+  const [ann, bob] = [await net.key(), await net.user("100")];
+  const coop = await SmallCoop.create(net, ["ada"]);
+  const treasury = (await Treasury.open(net.client, coop.fund)) ?? assert.fail();
+  await net.run("transfer", ann.address, "0", ...(await signedBy(net, bob)));
+  await coop.run("officers", ann.address, bob.address, "--threshold", "2");
+  const guardian = treasury.register.info.address;
+  const order = { type: "empty_sponsor", to: coop.fund, most: "500000000" } as const;
+  const motion = { guardian, until: Date.now() + 3_600_000, order };
+  await net.client.send(await net.client.sign(net.signer, { type: "guard", motion, approval: 0 }));
+  const [proposal] = await new Board(net.client, treasury).proposals();
+  const tab = await visit(t, browser, net.api);
+  await tab.open("proposal", coop.fund, proposal?.id ?? "");
+  await tab.useKey(bob);
+  await says(tab, /^5\.00 coins$/);
+  await net.run("transfer", memberAddress(guardian, 0), "400");
   await tab.press("Sign and approve");
   await says(tab, /It said “In all: 5\.00 coins”, and now says “In all: 405\.00 coins”/);
   await omits(tab, /Your approval/);

@@ -97,6 +97,8 @@ test("an abandoned import is called neither carried out nor revoked", async (t) 
   await tab.open(...route);
   await tab.see("replaced it by another before it was wholly loaded");
   await omits(tab, /carried out|revoked/);
+  for (const command of ["approve", "revoke"])
+    await assert.rejects(own.run(command, route[2] ?? ""), /replaced it by another/);
 });
 
 test("a recovery that is half done is not called carried out", async (t) => {

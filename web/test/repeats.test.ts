@@ -124,6 +124,8 @@ test("a lapsed order is not called carried out when a new board passes the same"
   const tab = await visit(t, browser, net.api);
   await tab.open("proposal", coop.fund, first);
   await tab.see("This proposal never had enough approvals");
+  for (const command of ["approve", "revoke"])
+    await assert.rejects(coop.run(command, first), /never had enough approvals/);
   await tab.open("proposal", coop.fund, second);
   await tab.see("This has been carried out.");
 });

@@ -126,11 +126,22 @@ pub enum Order {
     /// Makes `key` an account's only key, unless one of its present keys objects in time.
     ReplaceKeys { member: u32, key: Address },
     /// Empties those of the accounts that were never claimed, once the batch of `inviter` has expired.
-    TakeBack { inviter: Address, members: Vec<u32>, to: Address },
+    /// Rules 6 need `most`, the most that it moves in all.
+    TakeBack {
+        inviter: Address,
+        members: Vec<u32>,
+        to: Address,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        most: Option<Amount>,
+    },
     /// Sets how much of each member's fees the sponsor pays.
     SetAllowance { amount: Amount, period_ms: Number },
-    /// Takes all of the sponsor's money.
-    EmptySponsor { to: Address },
+    /// Takes the sponsor's money. Rules 6 need `most`, the most that it takes.
+    EmptySponsor {
+        to: Address,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        most: Option<Amount>,
+    },
 }
 
 /// An order as it is put to a board. It is carried out at most once.

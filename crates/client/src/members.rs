@@ -121,11 +121,16 @@ impl Client {
 
     /// What has become of a guardian's motion. A node of 0.4.0 cannot tell.
     pub async fn motion_fate(&self, contract: Address, id: Hash) -> Result<Option<MotionFate>> {
+        Ok(self.search_motion(contract, id).await?.and_then(|it| it.fate))
+    }
+
+    /// The same, with whether another motion has carried out its order.
+    pub async fn search_motion(&self, contract: Address, id: Hash) -> Result<Option<MotionSearch>> {
         let mut from = Hash([0; 32]);
         loop {
             match self.find(&format!("/v1/guardians/{contract}/motions/{id}?from={from}")).await? {
                 Some(MotionSearch { next: Some(next), .. }) => from = next,
-                ended => return Ok(ended.and_then(|it| it.fate)),
+                ended => return Ok(ended),
             }
         }
     }

@@ -102,10 +102,10 @@ fn of_members() -> Vec<Transaction> {
     ];
     let at_last = [
         Order::ReplaceKeys { member: 1, key: inviter },
-        Order::TakeBack { inviter, members: vec![2], to: FAUCET },
+        Order::TakeBack { inviter, members: vec![2], to: FAUCET, most: Some(Amount(9)) },
         Order::VoidInvitations { members: vec![2] },
         Order::VoidBatch { inviter },
-        Order::EmptySponsor { to: FAUCET },
+        Order::EmptySponsor { to: FAUCET, most: None },
     ];
     let all = by_board.map(|it| (FAUCET, None, it)).into_iter();
     let all = all.chain(by_member.map(|it| (account, Some(own), it)));

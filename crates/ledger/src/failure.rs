@@ -288,6 +288,8 @@ pub enum BadKeyChange {
     Leaving,
     #[error("{most} keys have dropped themselves within one delay: have another key drop this one")]
     TooOften { most: u8 },
+    #[error("an order that moves money must say the most that it moves: propose it again")]
+    NoAmount,
 }
 
 /// Why a step towards a change of the chain cannot be taken.

@@ -2,7 +2,7 @@
 //! of keys. Keys are drawn at random, so many transactions are signed by one that may not act.
 
 use marrowgate_types::{
-    Action, Address, Amount, ChainId, KeyChange, Motion, Order, Timestamp, invitation,
+    Action, Address, Amount, ChainId, KeyChange, Motion, Order, Rules, Timestamp, invitation,
 };
 use rand::RngExt;
 
@@ -51,6 +51,7 @@ pub(crate) fn founding(cluster: &Cluster) -> Vec<Act> {
 pub(crate) fn draw(chain: ChainId, cluster: &mut Cluster) -> Act {
     let worker = cluster.audit.final_state().account(Setup::worker(0));
     let is_locked = worker.expect("memory does not fail").locked_by.is_some();
+    let most = (cluster.audit.final_state().rules() >= Rules::SIXTH).then_some(Amount(u128::MAX));
     let random = &mut cluster.random;
     let (number, salt) = (pick(random, &[1, 1, 2]), random.random());
     let signer = address("device", pick(random, &[0, 0, 0, 1, 2]));
@@ -68,7 +69,7 @@ pub(crate) fn draw(chain: ChainId, cluster: &mut Cluster) -> Act {
         7 => return order(Order::ReplaceKeys { member: number, key: other }, salt),
         8 => {
             let (inviter, to) = (address("inviter", 1), address("user", 1));
-            return order(Order::TakeBack { inviter, members: vec![UNCLAIMED], to }, salt);
+            return order(Order::TakeBack { inviter, members: vec![UNCLAIMED], to, most }, salt);
         }
         9 => Action::Keys(KeyChange::Add { key: other }),
         10 => Action::Keys(KeyChange::Drop { key: pick(random, &[signer, other]) }),

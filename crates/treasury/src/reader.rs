@@ -411,6 +411,14 @@ impl Reader {
         view(&self.client, self.treasury.register, "was_taken", &proposal).await
     }
 
+    /// Whether `proposal` is an import that another replaced half way. Modules before rules 6 did not record that.
+    pub async fn was_replaced(&self, proposal: ProposalId) -> Result<bool> {
+        match view(&self.client, self.treasury.register, "was_replaced", &proposal).await {
+            Err(error) if error.is_failed_view() => Ok(false),
+            answer => answer,
+        }
+    }
+
     /// What `proposal` paid, unless it did so under an earlier release.
     pub async fn payment_of(&self, proposal: ProposalId) -> Result<Option<Payment>> {
         view(&self.client, self.treasury.fund, "payment_of", &proposal).await

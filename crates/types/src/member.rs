@@ -4,6 +4,8 @@
 //! *guardian*, and a number. So it can be paid before anyone holds a key to it, and it keeps its
 //! address when its keys change. Number 0 is the guardian's *sponsor*, whose money pays members' fees.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -139,7 +141,7 @@ pub fn invitation(chain: ChainId, account: Address, one_time_key: Address) -> St
 }
 
 /// What a guardian's board decides about its members' accounts. Each is named by its number.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Order {
     /// Approves a batch of invitations.
@@ -179,6 +181,9 @@ pub enum Order {
         members: Vec<u32>,
         /// Who gets the money.
         to: Address,
+        /// The most that it moves in all. Rules 6 need it, and earlier ones do not have it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        most: Option<Amount>,
     },
     /// Sets how much of each member's fees the sponsor pays.
     SetAllowance {
@@ -188,14 +193,88 @@ pub enum Order {
         #[serde(with = "crate::json_number")]
         period_ms: u64,
     },
-    /// Takes all of the sponsor's money.
+    /// Takes the sponsor's money.
     EmptySponsor {
         /// Who gets it.
         to: Address,
+        /// The most that it moves in all. Rules 6 need it, and earlier ones do not have it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        most: Option<Amount>,
     },
 }
 
+impl BorshSerialize for Order {
+    fn serialize<W: Write>(&self, out: &mut W) -> io::Result<()> {
+        fn write(out: &mut impl Write, fields: impl BorshSerialize) -> io::Result<()> {
+            fields.serialize(out)
+        }
+        match self {
+            Self::Invite { inviter, members, expires, delay_ms } => {
+                write(out, (0u8, inviter, members, expires, delay_ms))
+            }
+            Self::VoidBatch { inviter } => write(out, (1u8, inviter)),
+            Self::VoidInvitations { members } => write(out, (2u8, members)),
+            Self::ReplaceKeys { member, key } => write(out, (3u8, member, key)),
+            Self::TakeBack { inviter, members, to, most: None } => {
+                write(out, (4u8, inviter, members, to))
+            }
+            Self::SetAllowance { amount, period_ms } => write(out, (5u8, amount, period_ms)),
+            Self::EmptySponsor { to, most: None } => write(out, (6u8, to)),
+            Self::TakeBack { inviter, members, to, most: Some(most) } => {
+                write(out, (7u8, inviter, members, to, most))
+            }
+            Self::EmptySponsor { to, most: Some(most) } => write(out, (8u8, to, most)),
+        }
+    }
+}
+
+impl BorshDeserialize for Order {
+    fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
+        fn next<T: BorshDeserialize>(input: &mut impl Read) -> io::Result<T> {
+            T::deserialize_reader(input)
+        }
+        Ok(match next::<u8>(input)? {
+            0 => {
+                let (inviter, members, expires, delay_ms) = next(input)?;
+                Self::Invite { inviter, members, expires, delay_ms }
+            }
+            1 => Self::VoidBatch { inviter: next(input)? },
+            2 => Self::VoidInvitations { members: next(input)? },
+            3 => Self::ReplaceKeys { member: next(input)?, key: next(input)? },
+            tag @ (4 | 7) => {
+                let (inviter, members, to) = next(input)?;
+                let most = (tag == 7).then(|| next(input)).transpose()?;
+                Self::TakeBack { inviter, members, to, most }
+            }
+            5 => Self::SetAllowance { amount: next(input)?, period_ms: next(input)? },
+            6 => Self::EmptySponsor { to: next(input)?, most: None },
+            8 => Self::EmptySponsor { to: next(input)?, most: Some(next(input)?) },
+            tag => {
+                let why = format!("an order's tag is {tag}, and must be at most 8");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+            }
+        })
+    }
+}
+
 impl Order {
+    /// The most that it moves, if it says so.
+    pub fn most(&self) -> Option<Amount> {
+        match *self {
+            Self::TakeBack { most, .. } | Self::EmptySponsor { most, .. } => most,
+            _ => None,
+        }
+    }
+
+    /// The same order with this greatest amount, if it is one that moves money.
+    #[must_use]
+    pub fn up_to(mut self, amount: Option<Amount>) -> Self {
+        if let Self::TakeBack { most, .. } | Self::EmptySponsor { most, .. } = &mut self {
+            *most = amount;
+        }
+        self
+    }
+
     /// How many accounts, or ranges of them, it lists.
     pub(crate) fn length(&self) -> usize {
         match self {

@@ -120,7 +120,7 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
         Action::Unreserve { contract },
         Action::SetAuthority { contract, authority: None },
     ];
-    let order = marrowgate_types::Order::EmptySponsor { to: contract };
+    let order = marrowgate_types::Order::EmptySponsor { to: contract, most: None };
     let motion = marrowgate_types::Motion { guardian: contract, until: Timestamp(0), order };
     let of_members = [
         Action::transfer(contract, value, Some(String::new())),

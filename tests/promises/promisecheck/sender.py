@@ -79,6 +79,9 @@ class Sender:
             return reply if reply and reply.height >= since else None
 
         terms = await self.from_any(ask)
+        if terms.basis and isinstance(action, api.Guard) and action.motion["order"]["type"] == "take_back":
+            order = action.motion["order"] | {"most": str(2**128 - 1)}
+            action = api.Guard(action.motion | {"order": order}, action.approval)
         return signer.sign(action, expires=terms.expires if terms.basis else None, basis=terms.basis)
 
     def note(self, batch: Sequence[Signed]) -> None:

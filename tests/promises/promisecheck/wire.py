@@ -73,20 +73,22 @@ def member_account(guardian: str, number: int) -> str:
 
 CHANGES = ("claim", "add", "drop", "object", "withdraw_objection")
 ORDERS = ("invite", "void_batch", "void_invitations", "replace_keys", "take_back", "set_allowance")
+TAKE_BACK_WITH_AMOUNT = b"\7"
 FIELDS: dict[str, Callable[[Any], bytes]] = {
     **dict.fromkeys(("inviter", "key", "to"), raw_address),
     **dict.fromkeys(("expires", "delay_ms", "period_ms"), u64),
     "invitation": bytes.fromhex,
     "member": u32,
     "members": numbers,
-    "amount": u128,
+    **dict.fromkeys(("amount", "most"), u128),
 }
 
 
 def tagged(types: tuple[str, ...], value: dict[str, Any]) -> bytes:
     """The value's fields must be in the documented order."""
     fields = (FIELDS[name](field) for name, field in value.items() if name != "type")
-    return bytes([types.index(value["type"])]) + b"".join(fields)
+    tag = TAKE_BACK_WITH_AMOUNT if "most" in value else bytes([types.index(value["type"])])
+    return tag + b"".join(fields)
 
 
 def encode(action: Action) -> bytes:

@@ -48,8 +48,12 @@ async function figureOf(
   }
   if (part !== "accounts") return false;
   const { guardian, order } = action;
+  const moved = (there: bigint) => {
+    const most = BigInt(("most" in order ? order.most : null) ?? there);
+    return total(most < there ? most : there);
+  };
   if (order.type === "empty_sponsor")
-    return total((await confirmed.account(memberAddress(guardian, 0))).balance);
+    return moved(BigInt((await confirmed.account(memberAddress(guardian, 0))).balance));
   if (order.type === "replace_keys") {
     const { keys, delay_ms } = await confirmed.accountKeys(memberAddress(guardian, order.member));
     const text = keys.length
@@ -67,7 +71,7 @@ async function figureOf(
     ]);
     if (keys.length === 0) sum += BigInt(balance);
   }
-  return total(sum);
+  return moved(sum);
 }
 
 /** What the proposal would do a second time, or undo. */

@@ -71,7 +71,7 @@ export function BoardPage({ treasury }: { treasury: Treasury }) {
                   kind: "number",
                   cell: ({ id, approvers }) =>
                     running.has(id)
-                      ? "approved, and running"
+                      ? "an approval is running"
                       : `${approvers.length} of ${threshold}${officer && approvers.includes(officer) ? ", with yours" : ""}`,
                 },
               ]}
@@ -263,11 +263,13 @@ export function ProposalPage({ treasury, id }: { treasury: Treasury; id: string 
           const live = running.get(id);
           if (live)
             return (
-              <Card title="Approved, and being carried out">
+              <Card title="An approval is running, and may be carrying this out">
                 <Progress live={live} />
                 <p>
-                  It is too late to revoke an approval. Enough officers can still stop it, with{" "}
-                  <span class="mono">marrowgate treasury stop</span>.
+                  Only its end shows whether it is the last. Enough officers can stop it, with{" "}
+                  <span class="mono">marrowgate treasury stop</span>. A revocation by{" "}
+                  <span class="mono">marrowgate treasury revoke</span> waits behind it, and counts
+                  if this is still pending then.
                 </p>
                 {last?.id !== live.id && outcome}
               </Card>

@@ -157,6 +157,7 @@ function motion({ guardian, order }: Motion, money: Money): string {
     const rest = numbers.length - named.length;
     return named.join(", ") + (rest > 0 ? ` and ${count(rest)} more` : "");
   };
+  const part = "most" in order && order.most != null ? `up to ${money(order.most)} of` : "all of";
   switch (order.type) {
     case "invite": {
       const members = order.members.reduce((sum, [first, last]) => sum + last - first + 1, 0);
@@ -169,10 +170,10 @@ function motion({ guardian, order }: Motion, money: Money): string {
     case "replace_keys":
       return `Make ${order.key} the only key of ${accounts([order.member])}, with all its money.`;
     case "take_back":
-      return `Move the unclaimed money of ${accounts(order.members)} to ${order.to}.`;
+      return `Move ${part} the unclaimed money of ${accounts(order.members)} to ${order.to}.`;
     case "set_allowance":
       return `Sponsor up to ${money(order.amount)} of each member's fees in ${period(order.period_ms)}.`;
     case "empty_sponsor":
-      return `Move all of the sponsor's money to ${order.to}.`;
+      return `Move ${part} the sponsor's money to ${order.to}.`;
   }
 }

@@ -288,9 +288,11 @@ fn of_members(chain: ChainId) -> Vec<(&'static str, Transaction, bool)> {
         Order::VoidBatch { inviter },
         Order::VoidInvitations { members: members.clone() },
         Order::ReplaceKeys { member: 4, key: other },
-        Order::TakeBack { inviter, members, to: other },
+        Order::TakeBack { inviter, members: members.clone(), to: other, most: None },
         Order::SetAllowance { amount: Amount(u128::MAX), period_ms: u64::MAX },
-        Order::EmptySponsor { to: other },
+        Order::EmptySponsor { to: other, most: None },
+        Order::TakeBack { inviter, members, to: other, most: Some(Amount(u128::MAX)) },
+        Order::EmptySponsor { to: other, most: Some(Amount(7)) },
     ];
     for (order, approval) in orders.into_iter().zip([Some(2), None].into_iter().cycle()) {
         let motion = Motion { guardian, until: Timestamp(8), order };

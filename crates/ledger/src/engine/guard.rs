@@ -48,6 +48,11 @@ impl World {
         let (sponsor, now) = (Address::of_member(motion.guardian, 0), self.time);
         Ok(match motion.order {
             _ if now > motion.until => Some(BadKeyChange::Lapsed),
+            Order::TakeBack { most: None, .. } | Order::EmptySponsor { most: None, .. }
+                if self.rulebook.has_conditions =>
+            {
+                Some(BadKeyChange::NoAmount)
+            }
             Order::Invite { expires, .. } => (now > expires).then_some(BadKeyChange::PastExpiry),
             Order::VoidBatch { inviter } => {
                 self.guardians.batch(sponsor, inviter)?.is_none().then_some(BadKeyChange::NoBatch)
@@ -258,10 +263,10 @@ impl Block {
                     ring.begin(None, key, now);
                 }
             }
-            Order::TakeBack { ref members, to, .. } => {
+            Order::TakeBack { ref members, to, mut most, .. } => {
                 for account in members.iter().map(|&number| sponsor.with_number(number)) {
                     if self.world.is_unclaimed(account)? {
-                        self.empty(account, to, &mut moved)?;
+                        self.empty(account, to, &mut most, &mut moved)?;
                     }
                 }
             }
@@ -271,13 +276,26 @@ impl Block {
                     world.guardians.date_allowance(sponsor, date);
                 }
             }
-            Order::EmptySponsor { to } => self.empty(sponsor, to, &mut moved)?,
+            Order::EmptySponsor { to, mut most } => {
+                self.empty(sponsor, to, &mut most, &mut moved)?
+            }
         }
         Ok(moved)
     }
 
-    fn empty(&mut self, account: Address, to: Address, moved: &mut Moved) -> Result<()> {
-        let amount = self.world.accounts.balance(account)?;
+    /// Moves no more than the order has `left`. It does not fail beyond that, or a stranger's gift could block it.
+    fn empty(
+        &mut self,
+        account: Address,
+        to: Address,
+        left: &mut Option<Amount>,
+        moved: &mut Moved,
+    ) -> Result<()> {
+        let mut amount = self.world.accounts.balance(account)?;
+        if let Some(left) = left {
+            amount = amount.min(*left);
+            *left -= amount;
+        }
         self.world.accounts.debit(account, amount)?;
         moved.extend((amount > Amount::ZERO).then_some((account, to, amount)));
         self.world.accounts.credit(to, amount)

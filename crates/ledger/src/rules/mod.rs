@@ -216,6 +216,7 @@ impl Rulebook {
             | Action::Unreserve { .. }
             | Action::SetAuthority { .. } => Rules::SECOND,
             Action::Keys(KeyChange::Keep { .. } | KeyChange::EndDispute) => Rules::FIFTH,
+            Action::Guard { motion, .. } if motion.order.most().is_some() => Rules::SIXTH,
             Action::TransferWithMemo { .. } | Action::Keys(_) | Action::Guard { .. } => {
                 Rules::FOURTH
             }

@@ -60,6 +60,10 @@ impl Coop {
     }
 
     fn order(&mut self, order: Order) -> Receipt {
+        self.order_as_it_is(with_amount(&self.chain, order))
+    }
+
+    fn order_as_it_is(&mut self, order: Order) -> Receipt {
         let motion = Motion { guardian: self.guardian, until: self.later(1), order };
         let id = self.chain.send(alice(), Action::Guard { motion, approval: Some(0) });
         self.chain.wait(id)
@@ -252,7 +256,7 @@ fn a_waiting_calls_refund_goes_back_to_the_sponsor_and_the_allowance() {
 fn a_member_who_cannot_pay_is_told_whether_the_allowance_or_the_sponsor_is_short() {
     let limits = [
         (Order::SetAllowance { amount: Amount(1), period_ms: DAY_MS }, SponsorLimit::Allowance),
-        (Order::EmptySponsor { to: bob() }, SponsorLimit::Balance),
+        (Order::EmptySponsor { to: bob(), most: None }, SponsorLimit::Balance),
     ];
     for ((order, limit), rules) in
         limits.iter().flat_map(|it| [(it, Rules::FIFTH), (it, Rules::SIXTH)])
@@ -411,7 +415,7 @@ fn a_nodes_clock_does_not_decide_whose_key_it_admits() {
 fn a_member_with_no_coins_and_no_sponsor_objects_once_for_nothing() {
     let mut coop = Coop::new();
     coop.claim(1, key(1));
-    succeeded(&coop.order(Order::EmptySponsor { to: bob() }));
+    succeeded(&coop.order(Order::EmptySponsor { to: bob(), most: None }));
     succeeded(&coop.order(Order::ReplaceKeys { member: 1, key: key(5) }));
     let object = Action::Keys(KeyChange::Object);
     let body = coop.chain.transaction(coop.account(1), object.clone()).body().clone();
@@ -443,12 +447,44 @@ fn only_what_was_never_claimed_is_taken_back_and_only_once_its_invitation_has_ex
     let accounts = [1, 2, 10].map(|number| coop.account(number));
     accounts.into_iter().for_each(|it| coop.chain.fund(it, Amount(50)));
     coop.claim(1, key(1));
-    let take = |members| Order::TakeBack { inviter: inviter(), members, to: key(8) };
+    let take = |members| Order::TakeBack { inviter: inviter(), members, to: key(8), most: None };
     assert_eq!(*cause(&coop.order(take(vec![2]))), Cause::Keys(BadKeyChange::TooEarly));
     coop.pass(31);
     assert_eq!(*cause(&coop.order(take(vec![2, 10]))), Cause::Keys(BadKeyChange::TooEarly));
     assert_eq!(coop.order(take(vec![1, 2, 2])).taken_back(), [(accounts[1], key(8), Amount(50))]);
     assert_eq!(accounts.map(|it| coop.chain.balance(it)), [50, 0, 50].map(Amount));
+}
+
+#[test]
+fn an_order_moves_no_more_than_it_says_and_a_gift_does_not_block_it() {
+    let mut coop = Coop::new();
+    let [sponsor, one, two] = [0, 1, 2].map(|number| coop.account(number));
+    let (to, most) = (key(8), Some(Amount(70)));
+    [one, two].into_iter().for_each(|it| coop.chain.fund(it, Amount(50)));
+    coop.pass(31);
+    let take = Order::TakeBack { inviter: inviter(), members: vec![1, 2], to, most };
+    for (order, moved) in [
+        (take, vec![(one, to, Amount(50)), (two, to, Amount(20))]),
+        (Order::EmptySponsor { to, most }, vec![(sponsor, to, Amount(70))]),
+    ] {
+        let unsaid = coop.order_as_it_is(order.clone().up_to(None));
+        assert_eq!(*cause(&unsaid), Cause::Keys(BadKeyChange::NoAmount));
+        assert_eq!(coop.order(order).taken_back(), moved);
+    }
+    assert_eq!([two, to].map(|it| coop.chain.balance(it)), [30, 140].map(Amount));
+}
+
+#[test]
+fn rules_5_have_no_order_with_an_amount() {
+    let mut chain = Sandbox::under_first_rules(Params::default());
+    chain.go_on_under(Rules::FIFTH);
+    let mut coop = Coop::on(chain);
+    let order = Order::EmptySponsor { to: key(8), most: Some(Amount(70)) };
+    let motion = Motion { guardian: coop.guardian, until: coop.later(1), order };
+    let id = coop.chain.send(alice(), Action::Guard { motion, approval: Some(0) });
+    coop.pass(0);
+    assert!(coop.chain.receipt(id).is_none());
+    assert_eq!(coop.chain.balance(key(8)), Amount::ZERO);
 }
 
 #[test]
@@ -461,7 +497,7 @@ fn under_rules_4_an_order_needs_enough_present_officers_and_is_carried_out_once(
     officers.into_iter().for_each(|it| chain.fund(it, RICH));
     seat(&mut chain, guardian, &officers, 2);
     let (sponsor, until) = (Address::of_member(guardian, 0), chain.state().time().after_ms(DAY_MS));
-    let motion = Motion { guardian, until, order: Order::EmptySponsor { to: key(8) } };
+    let motion = Motion { guardian, until, order: Order::EmptySponsor { to: key(8), most: None } };
     let say = |chain: &mut Sandbox, officer, approval| {
         chain.fund(sponsor, Amount(1));
         let id = chain.send(officer, Action::Guard { motion: motion.clone(), approval });

@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Cause, Receipt};
-use marrowgate_types::{Action, Address, Amount, Call, FUEL_PER_UNIT, Params, Rules, TxId, Units};
+use marrowgate_types::{
+    Action, Address, Amount, Call, FUEL_PER_UNIT, Order, Params, Rules, TxId, Units,
+};
 
 pub(crate) static CODE: LazyLock<Vec<u8>> =
     LazyLock::new(|| wat::parse_str(include_str!("puppet.wat")).unwrap());
@@ -348,4 +350,10 @@ pub(crate) fn funded_under(rules: Rules, params: Params) -> Sandbox {
     chain.go_on_under(rules);
     puppets(&mut chain, 0, 0);
     chain
+}
+
+/// An order that says no amount gets the greatest, under the rules that need one.
+pub(crate) fn with_amount(chain: &Sandbox, order: Order) -> Order {
+    let most = order.most().or((chain.rules() >= Rules::SIXTH).then_some(Amount(u128::MAX)));
+    order.up_to(most)
 }

@@ -6,7 +6,7 @@ use marrowgate_treasury::{
     Change, Decision, Fate, FundAction, Officers, Order, Part, Payment, PaymentKind, Proposal,
     ProposalId, Summary,
 };
-use marrowgate_types::{Action, Address, Amount, Params, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Params, TxId, Units};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -288,4 +288,73 @@ fn an_approval_can_read_the_most_cancels_within_what_it_prepays() {
         let receipt = chain.call(BOB, approval);
         assert_eq!((receipt.failure(), chain.sandbox.balance(NEWER)), (None, Amount(5)));
     }
+}
+
+/// Loses the blocks in which `event` happened one way and `approval` was signed. It then happens another way.
+#[track_caller]
+fn signed_on_lost_blocks(mut chain: Chain, approval: Call, event: impl Fn(&mut Chain, bool)) {
+    let mut lost = chain.clone();
+    event(&mut lost, true);
+    let copy = lost.bound(approval.clone());
+    chain.sandbox.halt(60_000);
+    event(&mut chain, false);
+    chain.refuses(ANN, copy, "a restart has lost");
+    assert_eq!(chain.call(ANN, approval).failure(), None);
+}
+
+fn begin_and_cancel(chain: &mut Chain, call: Call) {
+    let id = chain.send(ANN, call);
+    chain.sandbox.block();
+    cancel(chain, id);
+}
+
+#[test]
+fn a_cancel_ends_a_copy_that_counts_a_lost_cancel_in_its_place() {
+    let chain = Chain::with(&members(5_000, 8));
+    let grant = |id| chain.treasury.grant(id, Amount(1), 5_000);
+    signed_on_lost_blocks(chain.clone(), grant("g"), |chain, is_lost| {
+        begin_and_cancel(chain, grant(if is_lost { "other" } else { "g" }));
+    });
+}
+
+#[test]
+fn an_approval_for_a_lost_board_does_not_count_for_the_next() {
+    let chain = Chain::with(&members(10, 8));
+    let withdrawal = chain.treasury.withdraw("w", BOB, Amount(5));
+    signed_on_lost_blocks(chain, withdrawal, |chain, is_lost| {
+        *chain = chain.clone().with_officers(if is_lost { 3 } else { 1 });
+    });
+}
+
+#[test]
+fn an_approval_for_a_lost_register_does_not_count_for_another() {
+    let mut chain = Chain::with(&members(10, 8));
+    let treasury = chain.treasury;
+    let leaves = |id: &str| [Change::Remove { id: id.into() }];
+    let dividend = treasury.dividend("d", Amount(900), 10);
+    for approval in [dividend.clone(), treasury.amend(&[rename("m0000003", "ada")])] {
+        signed_on_lost_blocks(chain.clone(), approval, |chain, is_lost| {
+            chain.amend(&leaves(if is_lost { "m0000001" } else { "m0000002" }));
+        });
+    }
+    let mut lost = chain.clone();
+    lost.amend(&leaves("m0000001"));
+    chain.refuses(ANN, lost.bound(dividend), "a restart has lost");
+}
+
+#[test]
+fn an_approval_outlasts_a_restart_that_has_lost_nothing_which_bears_on_it() {
+    let mut chain = Chain::with(&members(5_000, 8)).with_officers(1);
+    let treasury = chain.treasury;
+    begin_and_cancel(&mut chain, treasury.grant("before", Amount(1), 5_000));
+    let amendment = chain.bound(treasury.amend(&[rename("m0000003", "ada")]));
+    let mut lost = chain.clone();
+    lost.amend(&[rename("m0000001", "ben")]);
+    let withdrawal = lost.bound(treasury.withdraw("w", BOB, Amount(5)));
+
+    chain.sandbox.halt(60_000);
+    chain.amend(&[rename("m0000002", "cy")]);
+    begin_and_cancel(&mut chain, treasury.grant("after", Amount(1), 5_000));
+    chain.done::<Summary>(ANN, amendment);
+    chain.done::<Payment>(ANN, withdrawal);
 }

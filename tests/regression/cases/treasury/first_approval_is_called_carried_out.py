@@ -38,12 +38,14 @@ steps = f"""await open("proposal/{coop.at}/{proposal}");
   await page.getByText("What is proposed").waitFor();
   const [program, ...words] = {json.dumps(approval)};
   (await import("node:child_process")).execFileSync(program, words);
-  await page.getByText(/being carried out|been carried out|2 of 3/).first().waitFor();
+  await page.getByText(/being carried out|carrying this out|been carried out|2 of 3/).first().waitFor();
   return page.locator("main").innerText();"""
 text = " ".join(in_browser(net, steps).split())
 say(text[:400])
 wait_for(lambda: not net.get("/v1/computations")["computations"], 120)
 is_pending = bool(coop.do("proposals")["proposals"])
 verdict(
-    is_pending and "too late" in text, "the page called a pending proposal approved", "the page was right"
+    is_pending and ("too late" in text or "carrying this out" in text),
+    "the page called a pending proposal approved",
+    "the page was right",
 )

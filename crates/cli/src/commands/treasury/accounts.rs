@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::api::{AccountKeys, Claimed, InvitationBatch};
 use marrowgate_treasury::{Cause, Decision, Identity, Reader, Who, account_number};
-use marrowgate_types::{Action, Address, Amount, MAX_ORDER_MEMBERS, Order};
+use marrowgate_types::{Action, Address, Amount, MAX_ORDER_MEMBERS, Order, Rules};
 use serde_json::json;
 
 use super::agenda::{Agenda, invites};
@@ -287,10 +287,13 @@ pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Re
 
 pub(super) async fn take_back(args: TakeBack, global: &Global) -> anyhow::Result<()> {
     let (board, to) = (args.board.open(global).await?, args.board.treasury);
-    if args.sponsor {
-        return board.propose(Order::EmptySponsor { to }).await?.print(global);
-    }
     let (client, register) = (&board.books.client, board.register);
+    let has_most = client.chain().await?.rules >= Rules::SIXTH;
+    if args.sponsor {
+        let balance = board.books.balance(Address::of_member(register, 0)).await?;
+        let most = has_most.then_some(balance);
+        return board.propose(Order::EmptySponsor { to, most }).await?.print(global);
+    }
     let numbers = match args.all {
         true => Vec::from_iter(1..board.books.reader.next_account().await?),
         false => numbers_of(&board, &args.members).await?,
@@ -312,13 +315,17 @@ pub(super) async fn take_back(args: TakeBack, global: &Global) -> anyhow::Result
     for ((inviter, number), balance) in
         due.into_iter().zip(client.balances(&accounts).await?.balances)
     {
-        by_batch.entry(inviter).or_default().extend((balance > Amount::ZERO).then_some(number));
+        by_batch
+            .entry(inviter)
+            .or_default()
+            .extend((balance > Amount::ZERO).then_some((number, balance)));
     }
-    let orders = by_batch.iter().flat_map(|(&inviter, numbers)| {
-        numbers.chunks(MAX_ORDER_MEMBERS).map(move |it| Order::TakeBack {
+    let orders = by_batch.iter().flat_map(|(&inviter, balances)| {
+        balances.chunks(MAX_ORDER_MEMBERS).map(move |it| Order::TakeBack {
             inviter,
-            members: it.to_vec(),
+            members: it.iter().map(|&(number, _)| number).collect(),
             to,
+            most: has_most.then(|| it.iter().map(|&(_, balance)| balance).sum()),
         })
     });
     let mut notes = board.propose_all(orders.collect()).await?;

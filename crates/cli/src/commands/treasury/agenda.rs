@@ -75,7 +75,14 @@ impl Agenda {
     }
 
     /// The motion by which to approve `order`: an open one, or else one that is proposed `now`.
+    ///
+    /// It keeps the amount that other officers have approved, or a stranger's gifts could keep them from agreeing.
     pub(super) fn motion(&self, order: Order, now: Timestamp) -> Motion {
+        let approved =
+            self.standing().filter(|it| it.obstacle.is_none()).map(|it| &it.motion.order);
+        let like = approved.filter(|it| (*it).clone().up_to(order.most()) == order);
+        let most = like.filter_map(Order::most).min().or(order.most());
+        let order = order.up_to(most);
         let sound = self.with(&order).filter(|it| self.lapse(it).is_none());
         let until = sound.max_by_key(|it| it.approvers.len()).map(|it| it.motion.until);
         Motion { guardian: self.register, until: until.unwrap_or(now.after_ms(APPROVAL_MS)), order }

@@ -9,7 +9,7 @@ use marrowgate_treasury::{
     Reader, Recovery, RegisterAction, ShareTransfer, Summary, check_each_payable, deciding_call,
     proposed_batch, proposed_import, units,
 };
-use marrowgate_types::{Address, Call, Hash, encode};
+use marrowgate_types::{Address, Call, Hash, Rules, encode};
 use serde_json::json;
 
 use super::agenda::Agenda;
@@ -388,26 +388,35 @@ async fn report_done(
         let facts = ballot::facts(desk, &ballot.id).await?;
         return desk.report_earlier(Some(call), |_, notes| notes.append(facts), ballot).await;
     }
-    if motions::is_done(&desk.books, Hash(id)).await? {
+    if motions::is_done(desk, Hash(id)).await? {
         return desk.report_earlier(None, |(), _| (), ()).await;
     }
     ensure!(unlisted.is_empty(), "this proposal cannot be shown: {}", why_unlisted(unlisted));
     match reader.fate(id).await?.0 {
         Fate::Done => desk.report_earlier(None, |(), _| (), ()).await,
-        Fate::Unknown => bail!("{}. {MAY_BE_PAID}", fate_in_words(Fate::Unknown)),
-        fate => bail!(fate_in_words(fate)),
+        Fate::Unknown => {
+            bail!("{}. {MAY_BE_PAID}", fate_in_words(&desk.books, id, Fate::Unknown).await?)
+        }
+        fate => bail!(fate_in_words(&desk.books, id, fate).await?),
     }
 }
 
 /// Why a proposal that was not listed as pending cannot be approved or revoked.
-fn fate_in_words(fate: Fate) -> &'static str {
-    match fate {
+async fn fate_in_words(books: &Books, id: ProposalId, fate: Fate) -> anyhow::Result<&'static str> {
+    Ok(match fate {
         Fate::Pending => "this proposal has only just been made: run the command again",
         Fate::Running => {
             "an approval of this is running, and may be carrying it out: only `treasury stop` ends that"
         }
         Fate::Done => "it is too late, because this has been carried out",
-        Fate::Revoked => "no such proposal is pending: it was revoked, or given up half way",
+        Fate::Revoked if books.reader.was_replaced(id).await? => {
+            "no such proposal is pending: the board approved this import, and replaced it by another before it \
+             was wholly loaded"
+        }
+        Fate::Revoked if books.client.genesis().await?.first_rules() < Rules::SIXTH => {
+            "no such proposal is pending: it was revoked, or was an import that another replaced before rules 6"
+        }
+        Fate::Revoked => "no such proposal is pending: it was revoked, and was not carried out",
         Fate::Lapsed => {
             "no such proposal is pending: it has lapsed, because the officers or the members whom it concerns \
              have changed, a call was cancelled or stopped, or the chain was upgraded"
@@ -417,7 +426,7 @@ fn fate_in_words(fate: Fate) -> &'static str {
              revoked or has lapsed, or that it was a ballot's or from before 0.3.0 and has been carried out. \
              `marrowgate treasury proposals` lists those that are pending"
         }
-    }
+    })
 }
 
 pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> {
@@ -430,7 +439,7 @@ pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> 
     // Only its end shows whether a running approval is the last. If it is not, or fails, this one counts.
     if let (Fate::Running, Some(part)) = desk.books.reader.fate(id).await? {
         let sent = desk.queue(desk.treasury.revoke_all(part, id)).await?;
-        let why = fate_in_words(Fate::Running);
+        let why = fate_in_words(&desk.books, id, Fate::Running).await?;
         bail!(
             "{why}. Your revocation, transaction {}, counts if this is still pending then",
             sent.id
@@ -475,14 +484,14 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
         }
         _ => {}
     }
-    if motions::is_done(&desk.books, Hash(id)).await? {
+    if motions::is_done(desk, Hash(id)).await? {
         let fate = final_state.motion_fate(desk.treasury.register, Hash(id)).await;
         if !matches!(fate, Ok(Some(MotionFate::Done))) {
             await_finality().await?;
         }
         bail!("nothing was sent: it is too late, because this has been carried out");
     }
-    let why = fate_in_words(fate);
+    let why = fate_in_words(&desk.books, id, fate).await?;
     bail!(
         "nothing was sent: {why}. To take back a first approval that is still on its way, `cancel` it"
     )

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::agenda::Agenda;
 use super::books::Books;
-use super::desk::Desk;
+use super::desk::{Desk, await_what_was_read};
 use super::notes::Notes;
 use crate::send::{Session, WaitArgs};
 use crate::{Global, show};
@@ -130,9 +130,10 @@ impl<'a> Board<'a> {
             return self.propose(order.clone()).await;
         }
         let (session, agenda) = (&self.session, Agenda::read(&self.books).await?);
-        let mut transactions = Vec::new();
+        let (mut transactions, mut amounts) = (Vec::new(), Vec::new());
         for motion in orders.into_iter().map(|order| agenda.motion(order, self.now)) {
             let approval = Some(self.basis(&agenda, &motion).await?);
+            amounts.extend(motion.order.most());
             transactions.push(
                 session.client.sign(&session.signer, Action::Guard { motion, approval }).await?,
             );
@@ -143,6 +144,9 @@ impl<'a> Board<'a> {
             (taken_back, is_done) = (taken_back + count.taken_back, is_done && count.is_done);
         }
         let mut notes = Notes::default();
+        if !amounts.is_empty() {
+            notes.add_money("at_most", amounts.into_iter().sum(), self.books.params.decimals);
+        }
         notes.add_money("taken_back", taken_back, self.books.params.decimals);
         notes.add("decision", if is_done { "done" } else { "pending" });
         notes.text.add_each(
@@ -248,8 +252,16 @@ pub(super) async fn revoke(
 
 /// Whether `id`, which was not on the agenda, is that of a motion that has been carried out. It fails if
 /// it is that of any other motion, or if the node cannot tell.
-pub(super) async fn is_done(books: &Books, id: Hash) -> anyhow::Result<bool> {
-    let why = match books.client.motion_fate(books.reader.treasury().register, id).await? {
+pub(super) async fn is_done(desk: &Desk<'_>, id: Hash) -> anyhow::Result<bool> {
+    let client = &desk.books.client;
+    let found = client.search_motion(desk.treasury.register, id).await?;
+    let by_another = found.as_ref().is_some_and(|it| it.by_another);
+    let why = match found.and_then(|it| it.fate) {
+        Some(MotionFate::Done) if by_another => {
+            await_what_was_read(&desk.session, client.height()).await?;
+            "it is too late: this proposal never had enough approvals, and another with the same terms \
+             has been carried out since"
+        }
         Some(MotionFate::Done) => return Ok(true),
         Some(MotionFate::Unknown) => return Ok(false),
         Some(MotionFate::Pending) => "this has only just been proposed: run the command again",
@@ -283,6 +295,7 @@ pub(super) async fn in_words(books: &Books, order: &Order) -> anyhow::Result<Str
         if to == books.reader.treasury().fund { "the treasury".into() } else { format!("{to}") }
     };
     let length = |ms| humantime::format_duration(Duration::from_millis(ms));
+    let part = order.most().map_or("all of".into(), |it| format!("up to {} of", books.coins(it)));
     Ok(match *order {
         Order::Invite { inviter, ref members, expires, delay_ms } => {
             let count: u64 = members
@@ -312,7 +325,7 @@ pub(super) async fn in_words(books: &Books, order: &Order) -> anyhow::Result<Str
             format!("make {key} the only key of {}, with all their money", named(&[member]).await?)
         }
         Order::TakeBack { ref members, to, .. } => {
-            format!("move the unclaimed money of {} to {}", named(members).await?, payee(to))
+            format!("move {part} the unclaimed money of {} to {}", named(members).await?, payee(to))
         }
         Order::SetAllowance { amount, period_ms } => {
             format!(
@@ -321,6 +334,8 @@ pub(super) async fn in_words(books: &Books, order: &Order) -> anyhow::Result<Str
                 length(period_ms)
             )
         }
-        Order::EmptySponsor { to } => format!("move all of the sponsor's money to {}", payee(to)),
+        Order::EmptySponsor { to, .. } => {
+            format!("move {part} the sponsor's money to {}", payee(to))
+        }
     })
 }

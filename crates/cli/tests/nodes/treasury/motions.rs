@@ -168,6 +168,25 @@ fn a_take_back_that_awaits_approval_waits_for_a_later_link_even_a_void_one() {
 }
 
 #[test]
+fn officers_who_run_one_take_back_move_only_what_the_first_saw() {
+    let coop = Coop::of(Office::on(Network::launch(1, 0, |it| it.rules = Some(Rules::CURRENT))));
+    coop.approve(&coop.propose(&format!("{INVITE} --expires 4s")));
+    let sponsor = Address::of_member(coop.register, 0);
+    coop.office.run("ann", &format!("transfer {sponsor} 3"));
+    for (command, account) in
+        [("take-back --sponsor", sponsor), ("take-back --all", coop.account())]
+    {
+        let seen = coop.office.balance(account);
+        support::until("it is proposed", || {
+            coop.run("ann", command)["proposal"].as_str().map(drop)
+        });
+        coop.office.run("ann", &format!("transfer {account} 1"));
+        assert_eq!(coop.run("bob", command)["taken_back"], json!(seen));
+        assert_eq!(coop.office.balance(account), COIN);
+    }
+}
+
+#[test]
 fn a_thousand_open_motions_hide_no_later_one() {
     under_both_rules(|office| {
         let coop = Coop::of(office);

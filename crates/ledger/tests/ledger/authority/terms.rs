@@ -105,7 +105,11 @@ impl Coop {
     }
 
     fn motion(&self, order: Order) -> Motion {
-        Motion { guardian: self.keeper, until: self.later(30), order }
+        Motion {
+            guardian: self.keeper,
+            until: self.later(30),
+            order: with_amount(&self.chain, order),
+        }
     }
 
     /// An approval, with the number that a node gives for it now.
@@ -171,7 +175,7 @@ fn new_key() -> Order {
 }
 
 fn take_back(batch: u64, number: u32) -> Order {
-    Order::TakeBack { inviter: Sandbox::user(batch), members: vec![number], to: bob() }
+    Order::TakeBack { inviter: Sandbox::user(batch), members: vec![number], to: bob(), most: None }
 }
 
 fn refused(why: BadKeyChange) -> Result<bool, Cause> {
@@ -182,7 +186,7 @@ fn refused(why: BadKeyChange) -> Result<bool, Cause> {
 fn a_program_that_names_no_term_needs_enough_officers_and_its_order_is_carried_out_once() {
     let mut coop = Coop::under(Rules::FIFTH);
     let (sponsor, to) = (Address::of_member(coop.keeper, 0), Sandbox::user(99));
-    let motion = coop.motion(Order::EmptySponsor { to });
+    let motion = coop.motion(Order::EmptySponsor { to, most: None });
     let say = |coop: &mut Coop, officer, approval| {
         coop.chain.fund(sponsor, Amount(1));
         coop.say(officer, Action::Guard { motion: motion.clone(), approval })
@@ -222,7 +226,8 @@ fn a_revocation_voids_the_approvals_of_its_order_in_every_motion() {
         let late = coop.motion(new_key());
         let copy = coop.sign(ANN, &late);
         coop.chain.block();
-        let (revoked, other) = (coop.propose(new_key()), Order::EmptySponsor { to: bob() });
+        let (revoked, other) =
+            (coop.propose(new_key()), Order::EmptySponsor { to: bob(), most: None });
         let other = coop.propose(other);
         coop.revoke(ANN, &revoked).unwrap();
         assert_eq!(coop.approve(BEN, &other), Ok(true));

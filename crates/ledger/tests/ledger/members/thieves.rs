@@ -84,7 +84,7 @@ impl Coop {
         self.chain.send(alice(), Action::Transfer { to: self.account(0), amount });
         let id =
             self.chain.send_with_key(self.account(1), key(signer), Action::Keys(change.clone()));
-        succeeded(&self.order(Order::EmptySponsor { to: alice() }));
+        succeeded(&self.order(Order::EmptySponsor { to: alice(), most: None }));
         self.chain.receipt(id).is_some_and(|it| it.status == Status::Succeeded)
     }
 }
