@@ -44,6 +44,8 @@ pub(super) struct Intake {
     reading_back: Option<usize>,
     pub(super) load: Load,
     pub(super) last_block: LastBlock,
+    /// Whether forwarded transactions wait for room in the pool.
+    pub(super) has_lobby: bool,
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
     pub(super) oldest: Option<Location>,
     repeats_taken: u64,
@@ -78,6 +80,7 @@ impl Intake {
             reading_back,
             load,
             last_block: LastBlock::default(),
+            has_lobby: false,
             oldest,
             repeats_taken: 0,
             shown: 0,
@@ -259,12 +262,13 @@ impl Mempool {
             repeats_taken,
             full_for_ms,
             admission_is_due,
+            has_lobby,
         } = report;
         if admission_is_due {
             self.submit(around, Source::Follower, Vec::new());
         }
         full_for_ms.inspect(|&ms| self.door.shut(around.steady, ms));
-        self.intake.repeats_taken = repeats_taken;
+        (self.intake.repeats_taken, self.intake.has_lobby) = (repeats_taken, has_lobby);
         (self.intake.load, self.intake.oldest) = (load, oldest);
         // No other node could see a lone producer's calls into a block.
         let alone = around.io.producers == 1 && around.io.me.producer().is_some();

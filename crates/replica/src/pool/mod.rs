@@ -8,10 +8,12 @@
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
 //! | `outbox` | queues what is admitted, and seals or forwards it |
 //! | `window`, `receipts` | how much may be on its way, and word of what has arrived |
+//! | `backpressure` | tells followers to stop admitting while blocks have no room for what they forward |
 //! | `spreader`, `relay` | take a batch to the other producers, whole or in pieces |
 //! | `custody` | finds a second node to hold what must not depend on this one |
 //! | `flush` | keeps a leader from proposing a transaction whose cancel has yet to reach it |
 
+mod backpressure;
 mod custody;
 mod flush;
 pub(crate) mod inbox;
@@ -75,6 +77,8 @@ pub(crate) struct Mempool {
     upstream: Option<(Peer, u64)>,
     /// Whether it has been told to hand over what it holds.
     stopping: bool,
+    /// What its followers were last to be told.
+    was_full: bool,
 }
 
 /// The rest of the node, as far as the mempool may see it.
@@ -201,6 +205,7 @@ impl Mempool {
             withheld,
             upstream,
             stopping,
+            was_full: false,
         })
     }
 
@@ -209,6 +214,7 @@ impl Mempool {
         self.notice_new_upstream(around);
         self.outbox.pass(around);
         self.send_receipts(around);
+        self.push_back(around);
         self.custody.pursue(around, &mut self.outbox.window);
         self.admit(around);
     }
@@ -270,7 +276,10 @@ impl Mempool {
             }
             Exchange::Piece(piece) => self.take_piece(around, from, piece),
             Exchange::Receipts(names) => {
-                names.into_iter().for_each(|name| self.outbox.receipt(around, from, name));
+                for name in names {
+                    around.take_notice(from, name);
+                    self.outbox.receipt(around, from, name);
+                }
             }
         }
     }

@@ -186,6 +186,7 @@ impl Outbox {
             own_cancels,
             other_cancels,
             upstream_refuses_cancels: above.is_some_and(|link| link.status.refuses_cancels),
+            is_upstream_full: around.is_upstream_full(),
             is_cut_off: match around.io.is_producer() {
                 true => around.io.producers > 1 && around.recipient_links().next().is_none(),
                 false => around.upstream.is_none(),

@@ -1,4 +1,4 @@
-//! Three times as much is offered as blocks hold, through any number of producers.
+//! Three times as much is offered as blocks hold, through any number of producers or followers.
 
 use marrowgate_sim::Setup;
 use marrowgate_types::Units;
@@ -11,7 +11,7 @@ const BLOCK: u64 = 220;
 
 /// Gives the longest wait of an admitted sender in slots, and how full the blocks were in percent.
 fn overload(producers: usize, entrances: std::ops::Range<usize>) -> (u64, u64) {
-    let mut setup = Setup::new(producers, 0);
+    let mut setup = Setup::new(producers, entrances.end.saturating_sub(producers));
     (setup.params.block_time_ms, setup.params.ordinary_units) = (SLOT_MS, Units(100_000));
     let mut crowd = Crowd::new(setup, 0);
     crowd.entrances = entrances.clone().collect();
@@ -28,5 +28,12 @@ fn overload(producers: usize, entrances: std::ops::Range<usize>) -> (u64, u64) {
 fn through_producers_the_admitted_wait_three_slots() {
     let results = [(1, 0..1), (4, 0..1), (4, 0..4), (16, 0..3), (16, 0..16)]
         .map(|(producers, entrances)| overload(producers, entrances));
+    assert!(results.iter().all(|&(slots, percent)| slots <= 3 && percent >= 90), "{results:?}");
+}
+
+#[test]
+fn and_so_through_followers() {
+    let results =
+        [(1, 1..13), (4, 0..16)].map(|(producers, entrances)| overload(producers, entrances));
     assert!(results.iter().all(|&(slots, percent)| slots <= 3 && percent >= 90), "{results:?}");
 }

@@ -251,7 +251,7 @@ impl Inbox {
     }
 
     /// Whether an acknowledgement would mislead, since a block would hold the transaction too late:
-    /// a call after its deadline, or a cancel after its target.
+    /// a payment after many slots, a call after its deadline, or a cancel after its target.
     fn would_be_late(&self, pending: &Pending, is_client: bool, room: Budgets) -> bool {
         let (pool, body) = (self.pool.lock(), pending.transaction.body());
         match body.action {
@@ -273,6 +273,9 @@ impl Inbox {
                 let blocks = (own + others).0 / params.ordinary_units.0;
                 room.upstream_refuses_cancels
                     || own >= urgent_pool_weight(params) && blocks > u64::from(holds_target)
+            }
+            _ if pending.class.kind() == BatchKind::Ordinary => {
+                is_client && pool.load.weight(BatchKind::Ordinary) >= room.clients_weight
             }
             _ => {
                 is_client

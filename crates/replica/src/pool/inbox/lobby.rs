@@ -37,6 +37,11 @@ impl Lobby {
         self.paying.ids.is_empty() && self.unpaid.ids.is_empty()
     }
 
+    /// Whether any that will pay waits.
+    pub(super) fn is_backed_up(&self) -> bool {
+        !self.paying.ids.is_empty()
+    }
+
     /// Whether it waits among those that pay, which a repeat must not overtake.
     pub(super) fn has_paying(&self, id: TxId) -> bool {
         self.paying.ids.contains(&id)

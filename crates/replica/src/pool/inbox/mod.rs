@@ -66,6 +66,8 @@ pub(crate) struct Report {
     pub(crate) full_for_ms: Option<u64>,
     /// Whether blocks may have made room for forwarded transactions that wait for it.
     pub(crate) admission_is_due: bool,
+    /// Whether any of those will pay.
+    pub(crate) has_lobby: bool,
 }
 
 pub(crate) struct Inbox {
@@ -186,6 +188,7 @@ impl Inbox {
             load: pool.load,
             oldest: pool.first_record(),
             repeats_taken: self.repeats_taken,
+            has_lobby: self.lobby.is_backed_up(),
             ..report
         }
     }

@@ -10,6 +10,9 @@ pub(crate) const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// The pools between them take ordinary transactions up to two blocks' weight: the block that is being
 /// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
 const POOL_BLOCKS: u64 = 2;
+/// A follower whose upstream is full may still hold one part in this many of a block, so that a flood
+/// through other followers does not shut out the few senders of this one.
+const SURE_PARTS: u64 = 32;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
 const CONGESTED_SLOTS: u64 = 2;
 /// A queue that the window has held up for this long is no mere burst. The node then takes only as
@@ -86,6 +89,8 @@ pub(crate) struct Measures {
     pub(crate) other_cancels: Units,
     /// Whether a node between this follower and the producers may soon have to drop a forwarded cancel.
     pub(crate) upstream_refuses_cancels: bool,
+    /// Whether forwarded transactions wait for room at such a node.
+    pub(crate) is_upstream_full: bool,
     /// Whether it needs another node to get its transactions into a block, and reaches none.
     pub(crate) is_cut_off: bool,
 }
@@ -93,7 +98,7 @@ pub(crate) struct Measures {
 impl Measures {
     /// This node's part of what the next blocks hold. A producer leaves room for the others' batches, and
     /// after a full block counts on as much of each as it got of that one. It is sure of an equal share.
-    /// A follower cannot tell a lasting overload from a backlog that is ending, and takes it all.
+    /// A follower takes it all, until it is told that its upstream is full.
     fn share_of_blocks(&self) -> u64 {
         let (all, LastBlock { is_full, taken }) = (POOL_BLOCKS * self.capacity.0, self.last_block);
         if !self.is_producer {
@@ -109,6 +114,8 @@ impl Measures {
 pub(crate) struct Budgets {
     /// The most that the pool's ordinary transactions may weigh.
     pub(crate) ordinary_weight: Units,
+    /// The same when a client sends one.
+    pub(crate) clients_weight: Units,
     /// What the links will soon have drained. A follower is not refused for these, but slowed.
     pub(crate) ordinary_bytes: usize,
     pub(crate) bulky_bytes: usize,
@@ -130,8 +137,11 @@ impl Budgets {
         let patience_ms = CONGESTED_SLOTS * params.block_time_ms.max(500);
         let is_congested = measures.is_producer && ordinary.waited_ms > patience_ms;
         let most = measures.share_of_blocks().min(measures.pool_bytes / BYTES_PER_UNIT as u64);
+        let most = if is_congested { 0 } else { most };
+        let sure = measures.capacity.0 / SURE_PARTS;
         Self {
-            ordinary_weight: Units(if is_congested { 0 } else { most }),
+            ordinary_weight: Units(most),
+            clients_weight: Units(if measures.is_upstream_full { most.min(sure) } else { most }),
             ordinary_bytes: ordinary.room_bytes(ORDINARY_QUEUE_MS),
             bulky_bytes: measures.bulky.room_bytes(BULKY_QUEUE_MS),
             waiting_bytes: measures.keepers_bytes,
