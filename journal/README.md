@@ -151,6 +151,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [catch-up](catch-up.md) | Should a node that is behind fetch blocks, or a state? |
 | [coming-back](coming-back.md) | How does it fetch a busy chain's state over ordinary links? |
 | [the-chains-pace](the-chains-pace.md) | Why did a surge on a thin link stop all blocks, and what sets the pace now? |
+| [request-queues](request-queues.md) | What does a node do with more requests than it has time for, and why did senders wait so long through followers? |
 | [overload](overload.md) | Why did overload outlast its cause, and what controls it now? |
 | [reaching-a-node](reaching-a-node.md) | What failed behind real tunnels, proxies and name servers? |
 | [operators](operators.md) | How can one node name the cause of another's slowness? |

@@ -89,7 +89,7 @@ And when the slot was shortened, rounds began after two new slots, while no bloc
 
 - Batches of up to 4 KiB are not acknowledged, so many light authors escape the window. On 500 kbit/s, where votes take a third of the link, some stories keep only 35 to 65% of their slots, and some have nothing final after 110 s.
   Acknowledging them needs a new version of the protocol.
-- Each follower still admits two whole blocks, so with full blocks its senders wait long.
+- Each follower still admitted two whole blocks, so with full blocks its senders waited long. [Its upstream now tells it](request-queues.md#followers).
 - A needed producer that is behind gives half of its link to new batches, so it takes twice as long to catch up as it could.
 - A needed disk that is too slow to wait for leaves nothing final.
 - Only a node whose own transactions are held up names a thin link. It also says `link` of a producer that is slow to check signatures, unless that one reports a starved processor.

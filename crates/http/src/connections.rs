@@ -39,8 +39,9 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::fast_path::FastPath;
+use super::fast_path::{FastPath, class, is_submission};
 use super::panics::contain_async;
+use super::queues::RequestQueues;
 use super::read_limit::{LimitedReader, Part, WIDE_CONNECTIONS};
 
 /// A connection is closed when it is idle, sends no whole header or reads nothing for this long.
@@ -92,6 +93,8 @@ pub struct Listener {
     pub monitoring: Handle,
     /// For all other requests but streams.
     pub requests: Handle,
+    /// Where those requests wait. Its threads begin the rounds.
+    pub queues: RequestQueues,
     /// The naps that the threads for `requests` take.
     pub naps: Naps,
     /// Where to note that a crowd is answered slowly.
@@ -128,6 +131,7 @@ pub fn files_left(max_connections: usize) -> usize {
 /// What all connections share.
 struct Server {
     fast_path: FastPath,
+    queues: RequestQueues,
     limit: usize,
     keep_alive: Arc<Semaphore>,
     one_shot: Arc<Semaphore>,
@@ -188,7 +192,7 @@ impl Client {
 /// Serves `fast_path` until `stop`, and then until the requests under way are answered. Streams run on
 /// the caller's threads.
 pub(super) async fn serve(
-    Listener { socket, monitoring, requests, .. }: Listener,
+    Listener { socket, monitoring, requests, queues, .. }: Listener,
     fast_path: FastPath,
     max_connections: usize,
     stop: CancellationToken,
@@ -201,6 +205,7 @@ pub(super) async fn serve(
     }
     let server = Arc::new(Server {
         fast_path,
+        queues,
         limit: bounds.keep_alive,
         keep_alive: Arc::new(Semaphore::new(bounds.keep_alive)),
         one_shot: Arc::new(Semaphore::new(bounds.one_shot)),
@@ -316,6 +321,12 @@ async fn answer_requests(mut stream: TcpStream, server: &Server, client: &Client
         async move {
             if moves {
                 yield_now().await;
+            }
+            if traffic == Traffic::Requests
+                && let Err(late) =
+                    server.queues.wait(class(&request), is_submission(&request)).await
+            {
+                request.extensions_mut().insert(late);
             }
             let mut response = server.fast_path.answer(request).await;
             *part.lock() = Part::Head(0);

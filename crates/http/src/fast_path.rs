@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::handler::Handler;
 use axum::http::header::ORIGIN;
@@ -20,12 +20,33 @@ use marrowgate_os::moment;
 use marrowgate_types::Address;
 
 use super::panics::contain_async;
+use super::queues::Class;
 use super::reply::Refused;
 use super::request::{At, Path, Query};
 use super::{Api, accounts, freshness, reply, submit};
 
 const SUBMIT: &str = "/v1/transactions";
+const ACCOUNTS: &str = "/v1/accounts/";
 const ACCOUNT: &str = "/v1/accounts/{address}";
+/// What a body counts as that comes in chunks.
+const UNANNOUNCED_BYTES: u64 = 16 << 10;
+
+pub(super) fn is_submission(request: &Request<Incoming>) -> bool {
+    request.method() == Method::POST && request.uri().path() == SUBMIT
+}
+
+/// The queue in which a request waits, and the requests that it counts as.
+pub(super) fn class(request: &Request<Incoming>) -> (Class, usize) {
+    if is_submission(request) {
+        let bytes = request.body().size_hint().exact().unwrap_or(UNANNOUNCED_BYTES);
+        return Class::of_submission(bytes as usize);
+    }
+    match request.uri().path() {
+        path if path.starts_with(ACCOUNTS) => (Class::Read, 1),
+        path if path.starts_with(SUBMIT) && request.method() == Method::GET => (Class::Payment, 1),
+        _ => (Class::Other, 1),
+    }
+}
 
 pub(super) struct FastPath {
     api: Arc<Api>,
@@ -38,7 +59,7 @@ impl FastPath {
     }
 
     pub(super) async fn answer(&self, request: Request<Incoming>) -> Response {
-        let is_submission = request.method() == Method::POST && request.uri().path() == SUBMIT;
+        let is_submission = is_submission(&request);
         if let Some(response) = contain_async(self.route(request, is_submission)).await {
             return response;
         }
@@ -76,7 +97,7 @@ impl FastPath {
         let is_plain =
             request.method() == Method::GET && self.api.settings.allow_origins.is_empty();
         let uri = Some(request.uri()).filter(|_| is_plain)?;
-        let address = uri.path().strip_prefix("/v1/accounts/")?.parse().ok()?;
+        let address = uri.path().strip_prefix(ACCOUNTS)?.parse().ok()?;
         Some((address, Query::of(uri).ok()?.0, Query::of(uri).ok()?.0))
     }
 }

@@ -42,6 +42,7 @@ use self::verdict::{TxSummary, VERDICT_BYTES};
 use super::connections::OneShot;
 use super::freshness::not_ready;
 use super::held::Hold;
+use super::queues::TooLate;
 use super::reply::{Encoding, Refused, Reply, ReplyPermit, binary, json, json_text};
 use super::request::{At, Payload, Query, bad_borsh};
 use super::{Api, App};
@@ -96,7 +97,7 @@ fn is_call(action: &Action) -> bool {
 pub(super) async fn submit(
     api: App,
     encoding: Encoding,
-    one_shot: Option<Extension<OneShot>>,
+    (one_shot, too_late): (Option<Extension<OneShot>>, Option<Extension<TooLate>>),
     Query(demand): Query<Demand>,
     Query(At { at }): Query<At>,
     Query(hold): Query<Hold>,
@@ -106,7 +107,10 @@ pub(super) async fn submit(
     if !api.node.view().ready || api.history.latest().is_none() {
         api.freshness().require_current()?;
     }
-    let full = has_room(&api, payload.bytes.len()).await?;
+    if too_late.is_some() {
+        return Err(Refused::busy("with requests"));
+    }
+    let full = has_room(&api, payload.bytes.len())?;
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
     // The payload stays charged for the transactions that were decoded from it.
     let (mut checked, payload) = if payload.bytes.len() <= INLINE_BYTES {
@@ -214,15 +218,8 @@ fn knock(api: &Api, bytes: usize) -> Option<(Shortage, u64)> {
 
 /// Refuses a request that would only wait, before it has cost anything. Otherwise it gives the
 /// refusal for ordinary transactions, if the door is shut to those.
-async fn has_room(api: &Api, bytes: usize) -> Reply<Option<Problem>> {
-    let mut refusal = knock(api, bytes);
-    if let Some((Shortage::Checks | Shortage::Time, retry_after_ms)) = refusal
-        && let Some(ms) = Door::stay_ms(retry_after_ms, bytes)
-    {
-        tokio::time::sleep(Duration::from_millis(ms)).await;
-        refusal = knock(api, bytes);
-    }
-    let Some((shortage, retry_after_ms)) = refusal else { return Ok(None) };
+fn has_room(api: &Api, bytes: usize) -> Reply<Option<Problem>> {
+    let Some((shortage, retry_after_ms)) = knock(api, bytes) else { return Ok(None) };
     let busy = |activity| Refused::busy(activity).into_problem().retry_after_ms(retry_after_ms);
     match shortage {
         Shortage::Checks => Err(busy("checking signatures").into()),

@@ -78,8 +78,17 @@ pub fn napping_pool(
     naps: &Naps,
 ) -> io::Result<Handle> {
     let naps = naps.clone();
-    let mut builder = Builder::new_multi_thread();
-    start_pool(builder.on_thread_park(move || naps.take()), name, threads, priority)
+    idling_pool(name, threads, priority, move || naps.take())
+}
+
+/// A [`pool`] whose threads call `when_idle` whenever they have run out of tasks. It may wake some.
+pub fn idling_pool(
+    name: &str,
+    threads: usize,
+    priority: Priority,
+    when_idle: impl Fn() + Send + Sync + 'static,
+) -> io::Result<Handle> {
+    start_pool(Builder::new_multi_thread().on_thread_park(when_idle), name, threads, priority)
 }
 
 fn start_pool(

@@ -140,21 +140,13 @@ async fn answer_group(api: Arc<Api>, group: Vec<Request>) {
     let others = async {
         admit(&api, others, all_hold).await;
         if is_crowd && began.elapsed() >= SLOW_GROUP {
-            note_strain(&api);
+            api.groups.strain.note(moment());
         }
         if is_shared {
             *api.groups.last_took.lock() = began.elapsed();
         }
     };
     join(others, admit(&api, calls, all_hold)).await;
-}
-
-fn note_strain(api: &Api) {
-    let (strain, now) = (&api.groups.strain, moment());
-    strain.note(now);
-    if let Some(end) = strain.peak_end(now) {
-        api.node.door().bear_until(end);
-    }
 }
 
 /// Answers `requests`, whose signatures are checked again unless they are known to `all_hold`.

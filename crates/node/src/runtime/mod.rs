@@ -39,10 +39,12 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_disk::DiskError;
-use marrowgate_http::{Handle, Listener};
+use marrowgate_http::{Handle, Listener, RequestQueues};
 use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
-use marrowgate_os::{Checker, Gather, Naps, Priority, Strain, ignore_hangups, napping_pool, pool};
+use marrowgate_os::{
+    Checker, Gather, Naps, Priority, Strain, idling_pool, ignore_hangups, napping_pool, pool,
+};
 use marrowgate_replica::{
     Config, Event, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica, View,
 };
@@ -221,7 +223,13 @@ async fn serve(
     let (home, settings) = (parts.home, &parts.settings);
     let handshakes = pool("handshakes", 1, Priority::Background)?;
     let (threads, naps) = (settings.process.threads(), Naps::new(REQUESTS_ROUND));
-    let requests = napping_pool("api", task_threads(threads), Priority::Dispatch, &naps)?;
+    let queues = RequestQueues::default();
+    let (its_queues, its_naps) = (queues.clone(), naps.clone());
+    let requests = idling_pool("api", task_threads(threads), Priority::Dispatch, move || {
+        if !its_queues.begin_round() {
+            its_naps.take();
+        }
+    })?;
     // Nobody dials a follower that advertises no address, so it opens no port for peers.
     let is_dialled = replica.view().producer.is_some() || settings.peers.advertise.is_some();
     let peer_listener = match is_dialled {
@@ -261,7 +269,7 @@ async fn serve(
     let api = upkeep.spawn(marrowgate_http::serve(
         handle,
         checker,
-        Listener { socket, monitoring, requests, naps, strain, threads },
+        Listener { socket, monitoring, requests, queues, naps, strain, threads },
         history,
         settings.api.clone(),
         stop.clone(),

@@ -21,9 +21,6 @@ const PROBE_GAP_MS: u64 = 50;
 /// The share that is refused grows from none at the first lateness to all at the second.
 const LATE_MS: u64 = 200;
 const HOPELESS_MS: u64 = 800;
-/// In a peak, both are this much later for all but large requests. A refusal costs most of what taking a
-/// small one does, and its sender seconds. So a short peak is better spent in the queue.
-const BORNE_MS: u64 = 500;
 /// A node that is late with fewer requests than this meanwhile is not late because of them.
 const CROWD: u32 = 32;
 /// A probe behind this many signatures shows how long each takes. The door then knows how late the
@@ -42,10 +39,6 @@ const SECOND_MS: u64 = 1_000;
 /// with any other second.
 const BACKOFF_STEP_MS: u64 = 250;
 const REFUSED_PER_TAKEN: u64 = 2;
-/// A large crowd still comes back too often. So once the time to retry is this long, a request of up
-/// to so many bytes spends some of it at the door, which costs no processor time, and is judged again.
-const THRONGED_RETRY_MS: u64 = 500;
-const LONGEST_STAY_MS: u64 = 1_500;
 const SMALL_REQUEST_BYTES: usize = 1 << 10;
 const MIDDLING_REQUEST_BYTES: usize = 16 << 10;
 /// A size is spared while it has had less than one part in so many of the work that was let in.
@@ -86,8 +79,6 @@ struct State {
     pace: Option<Pace>,
     /// When the last one ended, and the lateness that it found.
     found: Option<(Moment, u64)>,
-    /// When the last peak that it was told of ends.
-    peak_end: Option<Moment>,
     /// Grows with each request by the share to refuse. A whole one is a refusal.
     owed: u64,
     retries: Retries,
@@ -190,7 +181,7 @@ impl Door {
         let is_spared = state.taken.spares(now, bytes);
         let shortage = if unchecked >= MAX_UNCHECKED * if is_spared { 2 } else { 1 } {
             Some((Shortage::Checks, LEAST_RETRY_MS))
-        } else if !is_spared && state.is_turned_away(now, unchecked, bytes) {
+        } else if !is_spared && state.is_turned_away(now, unchecked) {
             Some((Shortage::Time, LEAST_RETRY_MS))
         } else {
             state.shut.filter(|&(until, _)| now < until).map(|(_, ms)| (Shortage::Room, ms))
@@ -202,17 +193,6 @@ impl Door {
         }
         let refusal = shortage.map(|(it, ms)| (it, ms.max(state.retries.refuse())));
         Passage { refusal, starts_probe }
-    }
-
-    /// For how long a request of `bytes` that was turned away waits for a second try, if it does.
-    pub fn stay_ms(retry_after_ms: u64, bytes: usize) -> Option<u64> {
-        let stays = retry_after_ms >= THRONGED_RETRY_MS && bytes <= SMALL_REQUEST_BYTES;
-        stays.then_some(retry_after_ms.min(LONGEST_STAY_MS))
-    }
-
-    /// Bears more lateness until `peak_end`. The caller must not make a lasting overload of that.
-    pub fn bear_until(&self, peak_end: Moment) {
-        self.0.lock().peak_end = Some(peak_end);
     }
 
     /// Notes that the probe has come through.
@@ -253,15 +233,14 @@ impl State {
         crowded.map_or(0, |(began, _)| now.ms_since(began))
     }
 
-    fn is_turned_away(&mut self, now: Moment, unchecked: usize, bytes: usize) -> bool {
+    fn is_turned_away(&mut self, now: Moment, unchecked: usize) -> bool {
         const WHOLE: u64 = HOPELESS_MS - LATE_MS;
         // What a probe found holds for as long as the queue that it found would take.
         let found = self.found.filter(|&(at, ms)| now < at.after_ms(ms));
         let late_ms = found.map_or(0, |(_, ms)| ms).max(self.probed_ms(now));
         let pace = self.pace.filter(|_| unchecked >= MANY_UNCHECKED);
         let late_ms = late_ms.max(pace.map_or(0, |it| it.ms_for(unchecked)));
-        let is_borne = bytes <= MIDDLING_REQUEST_BYTES && self.peak_end > Some(now);
-        self.owed += late_ms.saturating_sub(LATE_MS + BORNE_MS * u64::from(is_borne)).min(WHOLE);
+        self.owed += late_ms.saturating_sub(LATE_MS).min(WHOLE);
         let is_refused = self.owed >= WHOLE;
         self.owed %= WHOLE;
         is_refused
@@ -289,19 +268,6 @@ mod tests {
     #[test]
     fn the_later_a_crowded_node_is_the_more_it_refuses() {
         assert_eq!([150, 500, 2_000].map(|ms| refusals(ms, 100).len()), [0, 500, 1_000]);
-    }
-
-    #[test]
-    fn in_a_peak_it_bears_more_lateness_but_not_any() {
-        let refused = |late_ms, peak_ms| {
-            let door = Door::default();
-            assert!((0..CROWD).all(|_| door.pass(Moment(0), 0, LONE).refusal.is_none()));
-            door.end_probe(Moment(late_ms));
-            door.bear_until(Moment(peak_ms));
-            (0..1_000).filter_map(|_| door.pass(Moment(late_ms), 0, LONE).refusal).count()
-        };
-        assert_eq!([700, 1_000, 1_300].map(|ms| refused(ms, 2_000)), [0, 500, 1_000]);
-        assert_eq!(refused(500, 500), 500, "the peak is over");
     }
 
     #[test]
@@ -365,13 +331,6 @@ mod tests {
         assert!(!enters(HOPELESS_MS as i64, 1_000 * LONE));
         let lone = (0..10_000).filter(|_| enters(HOPELESS_MS as i64, LONE)).count();
         assert!((1_000..2_000).contains(&lone), "{lone}");
-    }
-
-    #[test]
-    fn only_a_small_request_stays_at_the_door_and_only_in_a_throng() {
-        let stays = [(100, LONE), (700, LONE), (4_000, LONE), (4_000, 50 * LONE)];
-        let stays = stays.map(|(retry_ms, bytes)| Door::stay_ms(retry_ms, bytes));
-        assert_eq!(stays, [None, Some(700), Some(1_500), None]);
     }
 
     #[test]

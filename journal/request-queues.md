@@ -1,0 +1,64 @@
+# Request queues
+
+## The problem
+
+Offered 30,000 lone payments a second, a node refused some after spending most of a payment's cost on them, and the admitted waited 4 s.
+Beside a flood of reads, it refused payments and answered the reads, since only submissions met its load shedding. Through followers, senders waited 37 slots when blocks were full.
+
+Real nodes ran `scenarios/quick` for 20 s, in a build without LTO, on 2 cores of an AMD EPYC with AVX-512 IFMA. The machine had a load of 60 to 100 on 32 cores. Each figure is one run, and no run had a wrong answer.
+
+## Requests
+
+| Option | Outcome |
+| --- | --- |
+| One admission rate, corrected after each block by the senders' wait | A prototype fell to 550 payments a second where the old shedding kept 9,500. A refusal costs nearly as much as a payment, so it shortens no queue. With 2 s slots it learnt so slowly that it gave 50 to 60% of the rate |
+| Threads of a lower priority for reads | Not built. A member reads and then pays, so every connection would change threads twice |
+| A semaphore for reads | Not built. Tokio runs tasks that another thread has woken only now and then while its own queue has work, so held payments would still wait |
+| The newest request first | Not built. A client pays even if its read fails, so the unlucky would only pay later, and the p99 would rise |
+| **Rounds that begin when a thread is idle, with a queue for each class** | Kept. It measures nothing and learns nothing |
+
+| | Before | Three queues | Four queues |
+| --- | ---: | ---: | ---: |
+| `crowd`: final a second | 8,254 | 10,822; 9,860 | 14,650 |
+| the p99 of the admitted, ms | 3,955 | 16,678; 28,793 | 1,491 |
+| refusals | 18,483 | 2,835; 3 | 0 |
+| `reads`: the payments' p99, ms; refusals | 707; 369 | 442; 0 | |
+
+The last column had a quieter machine, so its rate is flattered.
+
+**Wrong guess: that all reads can share a queue.** The bench follows the blocks with one request after another, and each waited over a second behind the members' reads. It fell 16 s behind, as any explorer would.
+
+With no refusals, a crowd's wait is the number of its connections divided by the node's rate. That is 1.1 s here, and it would be 8 s on a node that serves only 2,000 a second.
+A member's wait is then spent on their read, which is never refused, since a refusal would cost as much.
+
+## What the queues replaced, and what they could not
+
+The 1.5 s stay of a refused request is gone, and so is the extra lateness that a peak bore. Both kept refusals from eating the threads for requests.
+
+| Kept | Because |
+| --- | --- |
+| Refusing by the backlog of signature checks | A list costs the threads for requests 3 µs a transfer, and the checks 7. So those threads are idle while the checks are seconds behind, and no queue forms here |
+| Refusing for lack of room in blocks or on links | It needs a transaction's class, which only its body shows. A cancel must pass when a transfer cannot. In `full-blocks` the node uses 0.16 cores, and the admitted have a p99 of 2.3 slots |
+| Turns for lists of waiting calls, and putting off checkpoints in a peak | They spare the replica, the links and the disk. Their gain was measured on 60 machines, and was not measured again |
+
+## Followers
+
+A follower cannot tell a lasting overload from the end of a backlog, and [two rules that guessed](the-chains-pace.md#wrong-guesses) refused senders wrongly. Its upstream knows: forwarded transactions wait in its lobby, or they do not.
+
+| Option | Outcome |
+| --- | --- |
+| Withholding acknowledgements while the pool is full | Not built. A follower could not tell that from a lossy link, and its window would shrink |
+| A field in the status | Not built. Release 0.5.0 could not read it |
+| **A notice when the lobby fills and when it empties, passed down the tree** | Kept. It is an acknowledgement of a name that no flight has, which 0.5.0 ignores |
+
+A follower that has been told still takes 1/32 of a block, so its few senders are not shut out by a flood elsewhere. Hundreds of busy followers could therefore still hold several blocks between them.
+
+These are simulated, with 2 s slots and three times what blocks hold. Blocks were full throughout.
+
+| Producers | Entrances | The longest wait, in slots |
+| ---: | --- | ---: |
+| 1 | 1 follower; 12 | 2.7; 2.7 |
+| 4 | 12 followers; 40 | 2.9; 2.9 |
+| 4 | themselves and 12 followers | 3.3 at the onset, then 2.9 |
+
+Seeds 0 to 549 passed, and so did the two that had caught the earlier rules.
