@@ -156,6 +156,7 @@ const FIFTH: Rulebook = Rulebook {
 const SIXTH: Rulebook = Rulebook {
     rules: Rules::SIXTH,
     calls: calls::SIXTH,
+    rates: rates::SIXTH,
     names_sponsor_limit: true,
     // Up to `ristretto_sum`.
     imports: 28,

@@ -39,17 +39,27 @@ pub(crate) struct Rates {
     pub(crate) credit: u64,
     /// For each row that lies among the credits that are folded.
     pub(crate) row: u64,
+    /// Whether a chain at [`Scale`] whose slots are short counts the units that it has in 2 s.
+    scales_by_time: bool,
 }
 
 impl Rates {
+    pub(crate) fn scale(&self, params: &Params) -> Scale {
+        let Scale(units) = Scale::of(params);
+        match self.scales_by_time && units > Scale::USUAL_UNITS {
+            true => Scale(units.max(units * Scale::USUAL_SLOT_MS / params.block_time_ms)),
+            false => Scale(units),
+        }
+    }
+
     /// What a byte counts as on a chain with these parameters.
     pub(crate) fn byte_under(&self, params: &Params) -> u64 {
-        Scale::of(params).down(self.byte).max(self.least_byte)
+        self.scale(params).down(self.byte).max(self.least_byte)
     }
 
     /// The same for a chunk of contracts' storage.
     pub(crate) fn chunk_under(&self, params: &Params) -> u64 {
-        Scale::of(params).down(self.unscaled_chunk).max(self.chunk)
+        self.scale(params).down(self.unscaled_chunk).max(self.chunk)
     }
 }
 
@@ -60,6 +70,7 @@ pub(crate) struct Scale(u64);
 
 impl Scale {
     const USUAL_UNITS: u64 = 5_000_000;
+    const USUAL_SLOT_MS: u64 = 2_000;
 
     pub(crate) fn of(params: &Params) -> Self {
         Self(params.ordinary_units.0.max(Self::USUAL_UNITS))
@@ -97,6 +108,7 @@ pub(super) const FIRST: Rates = Rates {
     unscaled_chunk: 0,
     credit: 0,
     row: 0,
+    scales_by_time: false,
 };
 
 pub(super) const SECOND: Rates = Rates {
@@ -147,3 +159,5 @@ pub(super) const FOURTH: Rates = Rates {
     row: 300,
     ..THIRD
 };
+
+pub(super) const SIXTH: Rates = Rates { scales_by_time: true, ..FOURTH };

@@ -240,22 +240,27 @@ fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
 
 #[test]
 fn a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload() {
-    let parked = |rules, waiting, dear| {
-        let params = Params { ordinary_units: Units(24_000_000), ..Params::default() };
+    let parked = |rules, block_time_ms: usize, waiting, dear| {
+        let ordinary_units = Units(12_000 * block_time_ms as u64);
+        let params =
+            Params { block_time_ms: block_time_ms as u64, ordinary_units, ..Params::default() };
         let mut chain = funded_under(rules, params);
         let contracts = puppets(&mut chain, 3, 0);
         send_many(&mut chain, waiting, &burning(contracts[0]));
         chain.block();
         send_many(&mut chain, dear, &capped(script().forever().on(contracts[1]), 2_000));
-        let cheap = send_many(&mut chain, 2_000, &capped(script().idle(60).on(contracts[2]), 150));
-        for index in 0..20_000 {
+        let cheap =
+            send_many(&mut chain, block_time_ms, &capped(script().idle(60).on(contracts[2]), 150));
+        for index in 0..10 * block_time_ms as u32 {
             chain.send(alice(), Action::Transfer { to: member(index), amount: Amount(1) });
         }
         chain.block().parked().filter(|id| cheap.contains(id)).count()
     };
-    for (waiting, dear) in [(4_000, 0), (0, 200)] {
-        assert_eq!(parked(Rules::CURRENT, waiting, dear), 0);
-        assert!(parked(Rules::FIFTH, waiting, dear) > 0);
+    for (slot_ms, waiting, dear) in
+        [(2_000, 4_000, 0), (2_000, 0, 200), (500, 1_000, 0), (500, 0, 50)]
+    {
+        assert_eq!(parked(Rules::CURRENT, slot_ms, waiting, dear), 0, "{slot_ms} {waiting}");
+        assert!(parked(Rules::FIFTH, slot_ms, waiting, dear) > 0, "{slot_ms} {waiting}");
     }
 }
 

@@ -67,7 +67,7 @@ pub(crate) fn tenth(world: &World) -> u64 {
 
 impl Shares {
     pub(crate) fn of(world: &World) -> Self {
-        let (tenth, scale) = (tenth(world), Scale::of(&world.charter.params));
+        let (tenth, scale) = (tenth(world), world.rulebook.rates.scale(&world.charter.params));
         let is_short = world.charter.params.block_time_ms < SHORT_SLOT_MS;
         let least_folding = 10 * tenth / if is_short { 40 } else { 16 };
         let shields = world.rulebook.calls.shields_cheap_calls;
