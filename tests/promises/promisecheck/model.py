@@ -64,6 +64,8 @@ class Life:
     effect: Effect | None = None
     """What a treasury must do."""
     cancelled: bool = False
+    is_withdrawn: bool = False
+    """Whether this is an upgrade whose approval has ended while it waited."""
     cancels_when_held: int = 0
     payer: str | None = None
     """Who pays its fees, if not its sender."""
@@ -117,6 +119,8 @@ class Model:
         self.denied: dict[str, Life] = {}
         self.accounts = Accounts(self.has_fifth_rules())
         self.turns = Turns()
+        self.upgrades: dict[str, Life] = {}
+        """Those that have a basis."""
         self.keys = History(frozenset[str]())
         self.parties = History(frozenset[str]())
         """The keys whose dispute keeps an account frozen."""
@@ -197,6 +201,9 @@ class Model:
             self.halts += ((parent.block.time, self.time),)
         halted_since = self.halts[-1][0] if self.halts and self.halts[-1][1] == self.time else None
         self.reached["changes of keys after their delay"] += self.accounts.pass_time(self.time, halted_since)
+        if any("restart" in it.change and it.first_height == self.height for it in self.changes):
+            self.turns.restart()
+            self.withdraw_orders(None)
         transactions = [self.record.signed[outcome.id].transaction for outcome in archived.outcomes]
         self.cancels = {
             (transaction.sender, transaction.action.nonce)
@@ -241,10 +248,20 @@ class Model:
                     if id in asked:
                         self.places[id, self.height] = api.Waiting(place, contract.lock)
 
+    def withdraw_orders(self, signer: str | None) -> None:
+        """Ends the approvals of one signer, or of all. Only orders of rules 6 end so, and they have terms."""
+        if self.turns.terms:
+            for approvers in self.accounts.approvals.values():
+                approvers -= {signer} if signer else set(approvers)
+        for life in self.upgrades.values():
+            life.is_withdrawn |= life.status == "waiting" and signer in (None, life.signed.transaction.sender)
+
     def fails_on_arrival(self, life: Life, order: api.Guard | api.Upgrade) -> bool:
         transaction = life.signed.transaction
         if life.status != "pending" or not transaction.basis:
             return False
+        if isinstance(order, api.Upgrade):
+            self.upgrades[life.signed.id] = life
         is_strangers = isinstance(order, api.Upgrade) and transaction.sender != self.setup.funder
         return is_strangers or self.turns.is_late(transaction, order)
 
@@ -372,6 +389,7 @@ class Model:
             if used is None:
                 self.charge(life, self.price * self.use_nonce(outcome.id, sender, action.nonce))
                 self.turns.cancels[sender] += 1
+                self.withdraw_orders(sender)
                 self.reached["nonces used up by a cancel"] += 1
             else:
                 target = self.lives[used[0]]
@@ -492,6 +510,7 @@ class Model:
         stopped = life.cancelled or starved
         if call.contract in self.codes:
             (succeeds, check), cost = self.judge_wide(sender, call), None
+            succeeds &= not life.is_withdrawn
         elif stopped or not effect:
             succeeds, check = not (stopped or Work.decode(call.input).fails), "calls_match_one_piece"
         else:
