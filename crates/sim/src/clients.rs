@@ -161,11 +161,7 @@ impl Clients {
     pub(crate) fn invite_members(&mut self, cluster: &mut Cluster) {
         self.members = true;
         let acts = members::founding(cluster).into_iter();
-        let mut bodies = Vec::from_iter(acts.map(|act| with_basis(cluster, self.body_of(act))));
-        // The second invitation follows the first in the same block.
-        if let Some(basis) = &mut bodies[2].conditions.basis {
-            (basis.turn, basis.version) = (basis.turn + 1, basis.version + 1);
-        }
+        let bodies = Vec::from_iter(acts.map(|act| with_basis(cluster, self.body_of(act))));
         cluster.submit(0, bodies.into_iter().map(signed).collect());
     }
 

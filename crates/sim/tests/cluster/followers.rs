@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Message, Place, Relation, Response, Settings, Tending};
+use marrowgate_replica::{Message, Place, Refusal, Relation, Response, Settings, Tending};
 use marrowgate_sim::{Lie, Processor};
 use marrowgate_types::{BatchHash, Block, Timestamp};
 
@@ -136,8 +136,9 @@ fn assert_no_siege(stopped: &[usize], mesh_carries_messages: bool) {
     assert!((20..=20 * 10).contains(&joins), "{joins} requests from 20 followers in 10 s");
     net.tamper = None;
     stopped.iter().for_each(|&producer| net.start(producer));
-    net.run_slots(1);
-    net.pay(1, ALICE, 1);
+    // It may not have heard from another producer yet.
+    let payment = net.transfers(ALICE, 1);
+    assert!(matches!(net.submit(1, payment)[..], [Ok(()) | Err(Refusal::Unshared { .. })]));
     net.until_paid(ALICE, 1);
 }
 
