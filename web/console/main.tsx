@@ -72,7 +72,11 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
 }
 
 /** The other pages that a gateway has. The first is that of a member who has a key file. */
-function gatewayPage(page: string | undefined, [subject = "", id = ""]: string[], fund: string) {
+function gatewayPage(
+  page: string | undefined,
+  [subject = "", id = "", spoiled]: string[],
+  fund: string,
+) {
   const within = (show: (treasury: Treasury, account: string) => ComponentChildren) => (
     <SignedIn>
       {(account) => (
@@ -85,7 +89,7 @@ function gatewayPage(page: string | undefined, [subject = "", id = ""]: string[]
   if (page === "key") return <KeyPage />;
   if (page === "transaction") return <SignedIn>{() => <TransactionPage id={subject} />}</SignedIn>;
   if (page === "ballot" && subject === fund)
-    return within((it) => <BallotPage treasury={it} id={id} />);
+    return within((it) => <BallotPage treasury={it} id={id} spoiled={spoiled} />);
   if (page === "" || page === "member" || (page === "treasury" && subject === fund))
     return within((it, account) => <CooperativePage treasury={it} account={account} />);
   return (

@@ -9,7 +9,7 @@ import { launch, type Visit } from "./browser.ts";
 import { Devnet, PROGRAM } from "./devnet.ts";
 import { claim, phone } from "./phone.ts";
 import { freePort, nginx } from "./proxies.ts";
-import { SmallCoop } from "./small-coop.ts";
+import { SmallCoop, signedBy } from "./small-coop.ts";
 
 const NAME = "Rye & <Sons> Co-op";
 
@@ -21,6 +21,12 @@ await Promise.all([
   coop.run("bank offer", "--currency", "EUR"),
   coop.run("ballot open", "--id", "agm", "Buy the bakery?"),
 ]);
+
+const trustees = [await net.user("1"), await net.user("1")];
+await coop.run("trustees appoint", "--id", "m", ...trustees.map(({ address }) => address));
+for (const key of [...trustees, ...trustees, ...trustees])
+  await net.run("trustee", "join", coop.fund, "--id", "m", ...(await signedBy(net, key)));
+await coop.run("ballot open", "--id", "hall", "Build a hall?", "--secret", "m", "--by-shares");
 
 async function gateway(t: TestContext, port: number, url: string): Promise<void> {
   const where = ["--api", net.api, "--listen", `127.0.0.1:${port}`, "--url", url];
@@ -47,7 +53,7 @@ for (const [id, hasPrf] of [
   ["ada", true],
   ["ben", false],
 ] as const) {
-  test(`a member claims, votes, pays and cashes out, ${hasPrf ? "with" : "without"} PRF`, async (t) => {
+  test(`a member claims, votes in secret, pays and cashes out, ${hasPrf ? "with" : "without"} PRF`, async (t) => {
     const [device, { link, account }] = await Promise.all([
       site(t).then((url) => phone(t, browser, url, hasPrf)),
       coop.invite(id),
@@ -62,10 +68,12 @@ for (const [id, hasPrf] of [
     await device.shoot("gateway-home");
     await assertNamed(device);
 
-    await device.page.getByRole("link", { name: "Vote", exact: true }).click();
-    await device.page.getByLabel("yes").check();
+    await device.page.getByRole("link", { name: "Vote", exact: true }).first().waitFor();
+    await device.open("ballot", coop.fund, "hall");
+    await device.page.getByLabel("yes", { exact: true }).check();
+    await device.see("Its tracker is");
     await device.press("Sign and vote");
-    await device.see(/Your vote for .* is final/);
+    await device.see(/Your vote with the tracker .* is final/);
     await assertNamed(device);
 
     await device.open("pay", shop, "12.50", "order 7");

@@ -10,9 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use marrowgate_api::{BINARY, ErrorCode, Level, Problem, Status, TransactionInfo, header};
+use marrowgate_api::{BINARY, ErrorCode, Level, Problem, Status, TransactionInfo};
 use marrowgate_types::{TxId, encode};
-use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -145,7 +145,7 @@ impl Client {
         Ok(response)
     }
 
-    async fn success(&self, node: usize, response: Response) -> Result<Response> {
+    pub(crate) async fn success(&self, node: usize, response: Response) -> Result<Response> {
         let (status, headers) = (response.status(), response.headers());
         if status.is_success() {
             return Ok(response);
@@ -194,15 +194,14 @@ impl Client {
         let url = format!("{route}{separator}{held}at={}&{demand}", self.level);
         let url = self.nodes.endpoints[node].join(&url);
         let timeout = run_time.unwrap_or_else(|| self.reply_time()) + hold;
-        let send = |pass: Option<HeaderValue>| {
+        let send = || {
             let sent = match body {
                 Some(body) => {
                     http.post(url.clone()).header(CONTENT_TYPE, media_type).body(body.clone())
                 }
                 None => http.get(url.clone()),
             };
-            let sent = pass.into_iter().fold(sent, |sent, pass| sent.header(header::PASS, pass));
-            self.exchange(node, sent.header(ACCEPT, accept).timeout(timeout))
+            sent.header(ACCEPT, accept).timeout(timeout)
         };
         let response = match self.with_pass(node, send).await {
             Err(Error::Unreachable { url, cause })

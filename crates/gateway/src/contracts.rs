@@ -68,7 +68,10 @@ impl Gateway {
                 interface
             }
         };
-        interface.method(name).cloned().map_err(|_| Refusal::of(ErrorCode::BadRequest))
+        // Programs tell a module of an earlier release by these words, as they do at a node.
+        let lacks =
+            |_| Refusal::new(ErrorCode::CallFailed, format!("the contract has no method {name:?}"));
+        interface.method(name).cloned().map_err(lacks)
     }
 
     pub(crate) async fn view(&self, asked: &Asked<'_>, body: Body, mut caller: Caller) -> Reply {

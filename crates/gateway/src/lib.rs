@@ -14,6 +14,7 @@ mod limits;
 mod nodes;
 mod passes;
 mod reads;
+mod records;
 mod reply;
 mod request;
 mod submit;
@@ -60,6 +61,8 @@ pub struct Settings {
     pub currency: Currency,
     /// The token contracts that members may use.
     pub tokens: Vec<Address>,
+    /// The meetings whose trustees it serves, whether or not they are members.
+    pub meetings: Vec<String>,
     /// The proxies whose `X-Forwarded-For` is believed.
     pub proxies: Vec<IpAddr>,
     /// The requests a second that one key may make.
@@ -85,6 +88,7 @@ pub struct Gateway {
     origin: String,
     treasury: Treasury,
     tokens: Vec<Address>,
+    meetings: Vec<String>,
     proxies: Vec<IpAddr>,
     nodes: nodes::Nodes,
     passes: passes::Admitted,
@@ -98,7 +102,7 @@ pub struct Gateway {
 impl Gateway {
     /// Finds the treasury through the nodes of `client`.
     pub async fn open(client: Client, settings: Settings) -> Result<Self, Error> {
-        let Settings { treasury, url, name, currency, tokens, proxies, rate } = settings;
+        let Settings { treasury, url, name, currency, tokens, meetings, proxies, rate } = settings;
         let origin = marrowgate_client::origin_of(&url).ok_or(Error::Url)?;
         let chain = client.chain_id().await?;
         let treasury = Reader::open(&client.allow_stale(), treasury).await?.treasury();
@@ -114,6 +118,7 @@ impl Gateway {
             origin,
             treasury,
             tokens,
+            meetings,
             proxies: proxies.iter().map(IpAddr::to_canonical).collect(),
             nodes: nodes::Nodes::new(client),
             passes: passes::Admitted::default(),
@@ -180,6 +185,7 @@ impl Gateway {
             (Access::Simulate, Some(caller), asked) => {
                 Box::pin(self.simulate(&asked, body, caller)).await
             }
+            (Access::Record, Some(caller), asked) => Box::pin(self.record(&asked, caller)).await,
             _ => Err(Refusal::no_route()),
         }
     }

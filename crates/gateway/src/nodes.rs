@@ -50,6 +50,10 @@ impl Nodes {
         Self { client, lanes: AT_ONCE.map(Semaphore::new), is_silent: AtomicBool::new(false) }
     }
 
+    pub(crate) fn client(&self) -> &Client {
+        &self.client
+    }
+
     pub(crate) async fn get<T: DeserializeOwned>(
         &self,
         lane: Lane,

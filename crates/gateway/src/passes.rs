@@ -1,7 +1,7 @@
 //! Whose a pass is, and whether its key is still the account's.
 //!
 //! A pass is *admitted* once: its signature holds, its key is the account's, and the account is one of
-//! the cooperative's. That is remembered only to spare the signature's check. Every read asks a node
+//! the cooperative's or a trustee's. That is remembered only to spare the signature's check. Every read asks a node
 //! about the key again.
 
 use std::sync::Arc;
@@ -98,6 +98,7 @@ impl Gateway {
         let guardian = pass.account.as_member().map(|(tag, _)| tag);
         if guardian != Some(self.treasury.register.tag())
             && self.identity(pass.account).await?.is_none_or(|it| it.left == Some(Cause::Removed))
+            && !self.is_trustee(pass.account, &self.meetings).await?
         {
             return Err(Refusal::wanting_pass(NOT_THE_KEY));
         }

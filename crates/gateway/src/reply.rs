@@ -34,8 +34,8 @@ impl Freshness {
         self.0[FRESHNESS.len() - 1].is_some()
     }
 
-    pub(crate) fn reply(self, media_type: &'static str, body: Vec<u8>) -> Response {
-        let mut response = Response::new(Body::from(body));
+    pub(crate) fn reply(self, media_type: &'static str, body: impl Into<Body>) -> Response {
+        let mut response = Response::new(body.into());
         let headers = response.headers_mut();
         headers.reserve(10);
         headers.insert(CONTENT_TYPE, HeaderValue::from_static(media_type));

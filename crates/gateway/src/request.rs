@@ -68,6 +68,12 @@ impl<'a> Asked<'a> {
         self.text(name).map(|text| parsed(name, text)).transpose()
     }
 
+    /// A parameter in hexadecimal.
+    pub(crate) fn bytes(&self, name: &str) -> Reply<Vec<u8>> {
+        let bytes = serde_json::from_value::<marrowgate_api::Bytes>(self.text(name).into());
+        Ok(bytes.map_err(|_| malformed(name))?.0)
+    }
+
     /// What to ask a node: the path, with the demands and those of the parameters `names` that were given.
     pub(crate) fn route(&self, names: &[&str]) -> Reply<String> {
         let (mut route, mut separator) = (self.path.clone(), '?');

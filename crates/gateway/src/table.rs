@@ -53,6 +53,8 @@ pub(crate) enum Access {
     Submit,
     View,
     Simulate,
+    /// The gateway's own route, for trustees.
+    Record,
 }
 
 const fn read(
@@ -110,6 +112,7 @@ mod replies {
         "height", "address", "deployer", "code_hash", "reads", "locked", "computation", "waiting",
         "reserved", "callable", "interface",
     ]);
+    pub(crate) const CODE: Fields = fields(&["height", "code"]);
     pub(crate) const VIEW: Fields = fields(&["height", "output", "result"]);
     pub(crate) const SIMULATION: Fields = fields(&[
         "height", "output", "result", "failure", "events", "more_events", "units", "memory_bytes",
@@ -121,7 +124,7 @@ pub(crate) use replies::{SIMULATION, TRANSACTION, VIEW};
 /// Every route of a node, by its method and its path in the OpenAPI document.
 #[rustfmt::skip]
 pub(crate) const ROUTES: &[(&str, &str, Access)] = {
-    use Access::{Denied, Simulate, Submit, View};
+    use Access::{Denied, Record, Simulate, Submit, View};
     use Standing::{Anyone, Holder, Invited};
     use Subject::{Account, Chain, Contract, Transaction};
     use replies::*;
@@ -147,6 +150,8 @@ pub(crate) const ROUTES: &[(&str, &str, Access)] = {
         ("GET", "/v1/transactions/{id}/signed",
             read(Holder, Transaction("/transaction/sender"), &[], SIGNED)),
         ("GET", "/v1/contracts/{address}", read(Invited, Contract, &[], CONTRACT)),
+        ("GET", "/v1/contracts/{address}/replaced/{upgrade}", read(Holder, Contract, &[], CODE)),
+        ("GET", "/v1/record", Record),
         // A proof holds the balances of the accounts beside its own.
         ("GET", "/v1/accounts/{address}/proof", Denied),
         ("POST", "/v1/balances", Denied),
@@ -162,7 +167,6 @@ pub(crate) const ROUTES: &[(&str, &str, Access)] = {
         ("GET", "/v1/contracts/{address}/code", Denied),
         ("GET", "/v1/contracts/{address}/events", Denied),
         ("GET", "/v1/contracts/{address}/proof", Denied),
-        ("GET", "/v1/contracts/{address}/replaced/{upgrade}", Denied),
         ("GET", "/v1/contracts/{address}/storage", Denied),
         ("GET", "/v1/double-votes", Denied),
         ("GET", "/v1/events", Denied),
@@ -259,6 +263,7 @@ pub(crate) const BALLOTS: Methods = Methods {
         ("secret", Use::Shared(Standing::Holder)),
         ("sealed", Use::Shared(Standing::Holder)),
         ("meeting", Use::Shared(Standing::Holder)),
+        ("shares", Use::Shared(Standing::Holder)),
         ("tracker", Use::OfPerson),
         ("standing", Use::OfPerson),
         ("standing_is_unknown", Use::OfPerson),
@@ -268,11 +273,15 @@ pub(crate) const BALLOTS: Methods = Methods {
         ("cast_vote", Use::Call),
         ("cast_marks", Use::Call),
         ("cast_secret", Use::Call),
+        // The contract takes these only from trustees.
+        ("trustee_post", Use::Call),
+        ("post_shares", Use::Call),
+        ("post_totals", Use::Call),
     ],
     denied: &[
         "approve", "approve_on", "basis", "cast", "cast_votes", "corrections", "fate", "load_slate",
-        "post_shares", "post_totals", "proposals", "propose", "propose_on", "record_date",
-        "recover", "revoke", "revoke_all", "roll_at", "shares", "tally", "trustee_post",
+        "proposals", "propose", "propose_on", "record_date", "recover", "revoke", "revoke_all",
+        "roll_at", "tally",
     ],
 };
 

@@ -3,7 +3,7 @@
 import type { DetailedBallot, Treasury } from "../../client/index.ts";
 import { useActors } from "../actors.ts";
 import { useKey } from "../device.ts";
-import { counted, moment } from "../format.ts";
+import { counted, moment, READERS } from "../format.ts";
 import { SLOW, useLoad } from "../node.ts";
 import { Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
@@ -78,8 +78,8 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBall
             {ballot.rules.seats > 1 && <Fact name="Seats">{ballot.rules.seats}</Fact>}
             <Fact name="Quorum">{quorum(ballot.rules)}</Fact>
             <Fact name="Votes">
-              <Text>{ballot.secret ? secrecy(ballot.secret.secrecy) : "Public."}</Text> A later vote
-              replaces an earlier one.
+              <Text>{ballot.secret ? secrecy(ballot.secret.secrecy) : `Open to ${READERS}.`}</Text>{" "}
+              A later vote replaces an earlier one.
             </Fact>
           </dl>
         </Card>

@@ -20,7 +20,7 @@ import {
   type Treasury,
 } from "../../client/index.ts";
 import { useKey } from "../device.ts";
-import { count, share } from "../format.ts";
+import { count, READERS, share } from "../format.ts";
 import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, isOver, signAndSend, useAttempts } from "../sent.ts";
 import { AccountLink, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
@@ -226,7 +226,7 @@ function Cast(props: CastProps) {
       <p class="soft">
         {ballot.secret
           ? "Your vote is encrypted on this device. Others can see that you voted, but not how."
-          : "Anyone can see how you vote, under your member id."}
+          : `How you vote can be seen by ${READERS}, under your member id.`}
       </p>
       {sealed && !signing && (
         <>

@@ -33,6 +33,10 @@ pub(crate) struct Args {
     /// A token contract whose `send` and `balance` members may use
     #[arg(long = "token", value_name = "ADDRESS")]
     tokens: Vec<Address>,
+    /// A meeting whose trustees may make its key and decrypt through the gateway. They get the records
+    /// of its ballots, which say who has voted and with what weight
+    #[arg(long = "meeting", value_name = "ID")]
+    meetings: Vec<String>,
     /// A proxy in front of it, whose X-Forwarded-For is believed. Otherwise all who come through that
     /// proxy share one limit until they have signed in
     #[arg(long = "proxy", value_name = "IP")]
@@ -43,10 +47,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let Args { treasury, url, listen: address, name, currency, tokens, proxies, rate } = args;
+    let Args { treasury, url, listen: address, name, currency, tokens, meetings, proxies, rate } =
+        args;
     super::show_progress();
     marrowgate_node::raise_open_file_limit();
-    let settings = Settings { treasury, url: url.clone(), name, currency, tokens, proxies, rate };
+    let settings =
+        Settings { treasury, url: url.clone(), name, currency, tokens, meetings, proxies, rate };
     let gateway = Gateway::open(global.client_of(global.url())?, settings).await?;
     let listener = listen(&address).await.with_context(|| format!("cannot listen at {address}"))?;
     let (address, stop) = (listener.local_addr()?, marrowgate_node::stop_signal()?);

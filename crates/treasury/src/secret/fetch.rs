@@ -29,7 +29,7 @@ pub async fn fetch_head(reader: &Reader, id: &str) -> Result<(Head, Anchors), Se
     })?;
     let meeting = reader.meeting(&opening.secrecy.meeting).await?;
     let head = Head {
-        chain: client.genesis().await?.chain(),
+        chain: client.chain_id().await?,
         treasury: fund,
         ballots,
         candidates: match opening.rules.slate {

@@ -1,7 +1,7 @@
 //! `ballot export`, `verify` and `spoiled`: what anyone can check of a secret ballot.
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter};
+use std::io::{self, BufReader, BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -53,8 +53,12 @@ pub(super) struct CheckSpoiled {
 pub(super) async fn export(Export { read, id }: Export, global: &Global) -> anyhow::Result<()> {
     const UNWRITTEN: &str = "cannot write the record to standard output";
     let reader = read.open(global).await?.reader;
+    let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
+    if reader.client().has_met_gateway() {
+        reader.client().ballot_record(&id, |piece| out.write_all(piece).context(UNWRITTEN)).await?;
+        return out.flush().context(UNWRITTEN);
+    }
     let (head, anchors) = fetch_head(&reader, &id).await?;
-    let out = BufWriter::with_capacity(1 << 20, io::stdout());
     let (mut writer, mut progress) =
         (RecordWriter::new(out, &head, &anchors).context(UNWRITTEN)?, Progress::new());
     let write = |votes: &[_], (done, all)| {
@@ -65,21 +69,26 @@ pub(super) async fn export(Export { read, id }: Export, global: &Global) -> anyh
     writer.finish().map(drop).context(UNWRITTEN)
 }
 
-pub(super) fn verify(args: &Verify, global: &Global) -> anyhow::Result<()> {
-    let genesis = marrowgate_node::read_genesis(&args.genesis)?;
-    let file = File::open(&args.record)
-        .with_context(|| format!("cannot read {}", args.record.display()))?;
+/// Checks a record's anchors and each of its votes.
+pub(super) fn check_file(file: File, trusted: Trusted<'_>) -> anyhow::Result<Checker> {
     let (mut reader, head, anchors) = RecordReader::new(BufReader::with_capacity(1 << 20, file))?;
-    anchors.verify(&head, Trusted { genesis: &genesis, committee: args.committee })?;
+    anchors.verify(&head, trusted)?;
     let (mut checker, mut progress) = (Checker::new(head, &anchors)?, Progress::new());
     while let votes @ [_, ..] = &reader.votes()?[..] {
         checker.add(votes)?;
         let (done, all) = checker.progress();
         progress.count("votes checked", done, all);
     }
+    Ok(checker)
+}
+
+pub(super) fn verify(args: &Verify, global: &Global) -> anyhow::Result<()> {
+    let genesis = marrowgate_node::read_genesis(&args.genesis)?;
+    let file = File::open(&args.record)
+        .with_context(|| format!("cannot read {}", args.record.display()))?;
+    let checker = check_file(file, Trusted { genesis: &genesis, committee: args.committee })?;
     let is_counted = args.tracker.is_none_or(|it| checker.has(it));
     let (verified, mut notes) = (checker.finish()?, Notes::default());
-    drop(progress);
     ensure!(
         verified.has_released_code(),
         "the record holds together, but its contract ran code that this program does not know as \

@@ -1,5 +1,6 @@
 //! `treasury trustees`, by which the board appoints them, and `trustee`, which they run themselves.
 
+use std::io::{Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
@@ -13,6 +14,7 @@ use marrowgate_treasury::{Reader, RegisterAction};
 use marrowgate_types::{Address, Call, Hash};
 
 use super::ballot::facts;
+use super::ballot_record::check_file;
 use super::books::{Books, ReadArgs};
 use super::changes;
 use super::desk::{Desk, SendArgs, await_what_was_read};
@@ -75,11 +77,20 @@ enum Command {
         /// The ballot
         #[arg(long, value_name = "BALLOT")]
         id: String,
-        /// The `committee` that `status` prints at a node which you trust. It is needed once the producers
-        /// have changed or the chain has been restarted
-        #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH")]
-        committee: Option<Hash>,
+        #[command(flatten)]
+        trust: Trust,
     },
+}
+
+#[derive(clap::Args)]
+struct Trust {
+    /// The `committee` that `status` prints at a node which you trust. It is needed once the producers
+    /// have changed or the chain has been restarted
+    #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH")]
+    committee: Option<Hash>,
+    /// The chain's genesis file. It is needed at a gateway, which does not serve all of it
+    #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -174,15 +185,13 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let reader = Reader::new(&desk.books.client.at(Level::Final), desk.treasury);
     match &args.command {
         Command::Join { id, .. } => join(&desk, &reader, own, id).await,
-        Command::Decrypt { id, committee, .. } => {
-            decrypt(&desk, &reader, own, id, *committee).await
-        }
+        Command::Decrypt { id, trust, .. } => decrypt(&desk, &reader, own, id, trust).await,
     }
 }
 
 impl Own {
     async fn trustee(&self, desk: &Desk<'_>, meeting: &Meeting) -> anyhow::Result<Trustee> {
-        let (chain, key) = (desk.books.client.genesis().await?.chain(), desk.global.secret_key()?);
+        let (chain, key) = (desk.books.client.chain_id().await?, desk.global.secret_key()?);
         let key_file = desk.global.key.as_deref().context("--key is needed")?;
         let open = |name: &str, may_create| {
             let beside_key = || key_file.with_extension(format!("{name}.trustee"));
@@ -232,21 +241,38 @@ async fn join(desk: &Desk<'_>, reader: &Reader, own: &Own, id: &str) -> anyhow::
 }
 
 /// Fetches a ballot's record, and checks it against the genesis to which the trustees' key is bound.
-async fn check_record(
-    reader: &Reader,
-    id: &str,
-    committee: Option<Hash>,
-) -> anyhow::Result<Verified> {
+async fn check_record(reader: &Reader, id: &str, trust: &Trust) -> anyhow::Result<Verified> {
     check_code(reader).await?;
-    let (head, anchors) = fetch_head(reader, id).await?;
-    anchors.verify(&head, Trusted { genesis: reader.client().genesis().await?, committee })?;
-    let (mut checker, mut progress) = (Checker::new(head, &anchors)?, Progress::new());
-    let check = |votes: &[_], (done, all)| {
-        progress.count("votes checked", done, all);
-        Ok::<_, SecretError>(checker.add(votes)?)
+    let client = reader.client();
+    let genesis = match &trust.genesis {
+        Some(file) => marrowgate_node::read_genesis(file)?,
+        None if client.has_met_gateway() => bail!("give --genesis and the chain's genesis.json"),
+        None => client.genesis().await?.clone(),
     };
-    fetch_votes(reader, id, check).await?;
+    let trusted = Trusted { genesis: &genesis, committee: trust.committee };
+    let checker = if client.has_met_gateway() {
+        const UNKEPT: &str = "cannot keep the record in a temporary file";
+        let mut file = tempfile::tempfile().context(UNKEPT)?;
+        client.ballot_record(id, |piece| file.write_all(piece).context(UNKEPT)).await?;
+        file.rewind().context(UNKEPT)?;
+        check_file(file, trusted)?
+    } else {
+        let (head, anchors) = fetch_head(reader, id).await?;
+        anchors.verify(&head, trusted)?;
+        let (mut checker, mut progress) = (Checker::new(head, &anchors)?, Progress::new());
+        let check = |votes: &[_], (done, all)| {
+            progress.count("votes checked", done, all);
+            Ok::<_, SecretError>(checker.add(votes)?)
+        };
+        fetch_votes(reader, id, check).await?;
+        checker
+    };
     let verified = checker.finish()?;
+    let (head, asked) = (verified.head(), (client.chain_id().await?, reader.treasury().fund, id));
+    ensure!(
+        (head.chain, head.treasury, &*head.opening.id) == asked,
+        "it is another ballot's record"
+    );
     ensure!(verified.has_released_code(), SecretError::UnknownCode(verified.head().ballots));
     Ok(verified)
 }
@@ -256,7 +282,7 @@ async fn decrypt(
     reader: &Reader,
     own: &Own,
     id: &str,
-    committee: Option<Hash>,
+    trust: &Trust,
 ) -> anyhow::Result<()> {
     let meeting = reader.meeting(&reader.opening(id).await?.secrecy.meeting).await?;
     let (Panel { trustees, threshold, .. }, signer) =
@@ -268,15 +294,14 @@ async fn decrypt(
     let (mut sealed, mut notes) = (read().await?, Notes::default());
     if missing(&sealed) > 0 && !sealed.decrypted_by.contains(&(index as u8)) {
         let mut trustee = own.trustee(desk, &meeting).await?;
-        let verified =
-            check_record(reader, id, committee).await.context("nothing was decrypted")?;
+        let verified = check_record(reader, id, trust).await.context("nothing was decrypted")?;
         send(desk, trustee.shares_call(&meeting, &verified)?).await?;
         notes.text.add("you did", "check the record, and post your shares");
         sealed = read().await?;
     }
     if missing(&sealed) == 0 && sealed.totals.is_empty() {
         let shares = reader.shares(id, &sealed.decrypted_by).await?;
-        let place = (reader.client().genesis().await?.chain(), desk.treasury);
+        let place = (reader.client().chain_id().await?, desk.treasury);
         eprintln!("finding the totals");
         send(desk, totals_call(place, &meeting, (id, &sealed), &shares)?).await?;
         notes.text.add("you did", "post the totals");

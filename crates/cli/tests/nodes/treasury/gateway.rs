@@ -448,6 +448,47 @@ fn payments_go_in_lists_and_take_effect_once_though_a_node_dies_and_one_member_f
 }
 
 #[test]
+fn a_secret_ballot_runs_through_the_gateway_and_only_its_trustees_get_the_record() {
+    let mut door = Door::open(1, [4, 4]);
+    let (fund, url) = (door.treasury.fund, door.url.clone());
+    let appoint = format!("--id agm {} {}", door.office.address("ann"), door.office.address("bob"));
+    door.board("trustees appoint", &appoint);
+    let words = |key: &str, words: &str| format!("{words} --key {key} --api {url}");
+    let join = format!("trustee join {fund} --id agm");
+    let refusal = support::refusal(door.office.dir(), &words("bob", &join));
+    assert!(refusal.contains("does not open an account"), "{refusal}");
+
+    door.start("--rate 1000 --meeting agm");
+    let dir = door.office.dir();
+    for key in ["ann", "bob"].repeat(3) {
+        support::json(dir, &words(key, &join));
+    }
+    door.board("ballot open", "--id hall Hall? --secret agm --by-shares");
+    for (id, choice) in [("ada", "no"), ("ben", "yes")] {
+        door.claim(id);
+        door.as_member(id, &format!("treasury ballot vote TREASURY --id hall {choice}"));
+    }
+    door.board("ballot close", "--id hall");
+    door.board("ballot tally", "--id hall");
+    let decrypt = format!("trustee decrypt {fund} --id hall");
+    assert!(support::refusal(dir, &words("bob", &decrypt)).contains("give --genesis"));
+    for key in ["ann", "bob"] {
+        support::json(dir, &words(key, &format!("{decrypt} --genesis genesis.json")));
+    }
+    let shown = door.as_member("ada", "treasury ballot show TREASURY --id hall");
+    assert!(
+        !shown["tally"].is_null()
+            && shown["tally"] == door.board("ballot show", "--id hall")["tally"]
+    );
+
+    let export = words("bob", &format!("treasury ballot export {fund} --id hall"));
+    std::fs::write(dir.join("record"), Ran::success(&mut command(dir, &export)).out).unwrap();
+    support::json(dir, "treasury ballot verify record --genesis genesis.json");
+    let path = format!("/v1/record?id={}", hex::encode("hall"));
+    assert_eq!([door.ask("", &path, None).0, door.ask(&door.pass("ada"), &path, None).0], [403; 2]);
+}
+
+#[test]
 fn an_unlisted_follower_gets_no_block_and_a_listed_one_does() {
     let mut network = Network::launch(2, 2, |_| ());
     let (dir, nodes) = (network.dir.path().to_owned(), network.devnet.nodes());
