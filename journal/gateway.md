@@ -39,3 +39,5 @@ Following blocks at the gateway, as the prototype did, avoids that, but an outco
 
 Members behind one carrier share an address, so a limit by address would lock them out together. A limit by account would let a thief with one key use it up, just when the member needs to object. So a pass counts by its key,
 and only requests without one, and passes that fail, count by address. The counts are in tables of a fixed size under a secret hash, so no flood of new parties can grow them or evict anyone.
+
+A rate alone was not enough. A read that demands a future block stays at the node for a second, so one key's burst could fill the lane for reads. Each party now also has only 16 reads under way.

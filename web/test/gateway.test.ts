@@ -24,8 +24,9 @@ await Promise.all([
 
 const trustees = [await net.user("1"), await net.user("1")];
 await coop.run("trustees appoint", "--id", "m", ...trustees.map(({ address }) => address));
-for (const key of [...trustees, ...trustees, ...trustees])
-  await net.run("trustee", "join", coop.fund, "--id", "m", ...(await signedBy(net, key)));
+const files = await Promise.all(trustees.map((key) => signedBy(net, key)));
+for (const key of [...files, ...files, ...files])
+  await net.run("trustee", "join", coop.fund, "--id", "m", ...key);
 await coop.run("ballot open", "--id", "hall", "Build a hall?", "--secret", "m", "--by-shares");
 
 async function gateway(t: TestContext, port: number, url: string): Promise<void> {

@@ -177,6 +177,10 @@ impl Gateway {
             let is_file = !file.status().is_client_error();
             return if is_file { Ok(file) } else { Err(Refusal::no_route()) };
         };
+        let _turn = match access {
+            Access::Submit => None,
+            _ => Some(Box::pin(self.limits.turn(party)).await?),
+        };
         // Each is boxed, so that a connection that only pays needs no room for the others.
         match (access, caller, asked?) {
             (Access::Read(read), caller, asked) => Box::pin(self.read(read, &asked, caller)).await,

@@ -1,4 +1,4 @@
-//! What one party may use: so many requests a second, and so many connections.
+//! What one party may use: so many requests a second, so many at once, and so many connections.
 //!
 //! A member who has a pass counts by their key, so that those who share an address do not share a limit,
 //! and a thief cannot use up the limit of the key that objects to theirs. Anyone else counts by address.
@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use marrowgate_types::Address;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use crate::reply::{Refusal, Reply};
 
@@ -22,7 +24,12 @@ const ROWS: usize = 1 << 20;
 const BURST: Duration = Duration::from_secs(10);
 /// An address may make this many times the requests of a key.
 const KEYS_PER_ADDRESS: u64 = 4;
-pub(crate) const MAX_CONNECTIONS: u32 = 256;
+const MAX_CONNECTIONS: u32 = 256;
+/// A party's reads that may be at the nodes at once. A read can demand a block that keeps it there for a
+/// second, so the rate alone would let a few keys fill a [lane](crate::nodes::Lane).
+const TURNS: usize = 16;
+const TURN_ROWS: usize = 1 << 16;
+const TURN_TIME: Duration = Duration::from_secs(5);
 /// The row of a connection that counts against nobody.
 const NOBODY: usize = usize::MAX;
 
@@ -49,6 +56,7 @@ pub(crate) struct Limits {
     /// When each party's requests so far will have been paid for, at its rate.
     paid_until_ns: Box<[AtomicU64]>,
     connections: Arc<[AtomicU32]>,
+    turns: Box<[Semaphore]>,
 }
 
 /// One connection's count against a party.
@@ -79,6 +87,7 @@ impl Limits {
             request_ns: 1_000_000_000 / u64::from(rate.get()),
             paid_until_ns: (0..ROWS).map(|_| AtomicU64::default()).collect(),
             connections: (0..ROWS).map(|_| AtomicU32::default()).collect(),
+            turns: (0..TURN_ROWS).map(|_| Semaphore::new(TURNS)).collect(),
         }
     }
 
@@ -107,6 +116,13 @@ impl Limits {
         let share = if matches!(party, Party::Network(_)) { KEYS_PER_ADDRESS } else { 1 };
         let (now, cost) = (self.now_ns(), u64::from(requests) * self.request_ns / share);
         self.paid_until_ns[self.row(party)].update(Relaxed, Relaxed, |it| it.max(now) + cost);
+    }
+
+    /// Waits until fewer of the party's reads are under way.
+    pub(crate) async fn turn(&self, party: Party) -> Reply<SemaphorePermit<'_>> {
+        let turn = timeout(TURN_TIME, self.turns[self.row(party) % TURN_ROWS].acquire()).await;
+        let late = || Refusal::busy("you have too many requests under way", Duration::ZERO);
+        turn.ok().and_then(Result::ok).ok_or_else(late)
     }
 
     /// A seat for a new connection, which counts against nobody if it is a proxy's.

@@ -69,6 +69,7 @@ impl Gateway {
         }
         // Many members may share an address, so only failures count against it.
         self.limits.spend(from, 0)?;
+        let _turn = self.limits.turn(from).await?;
         let admitted = self.admit_anew(headers).await;
         if admitted.as_ref().is_err_and(|it| it.problem.code != ErrorCode::NotReady) {
             self.limits.charge(from, FAILURE_COST);

@@ -60,17 +60,31 @@ async fn chain(client: &Client, global: &Global) -> anyhow::Result<()> {
     let status = client.status().await?;
     let role = status.producer.map_or("follower".into(), |id| format!("producer {id}"));
     let readiness = if status.ready { "ready" } else { "not ready" };
+    let is_gateway = client.has_met_gateway();
     let lag = status.confirmed_height.0 - status.final_height.0;
     let stalled = (status.ready && lag > USUAL_LAG_BLOCKS)
         .then(|| format!("the last {lag} blocks are not saved yet: too few producers are voting. `marrowgate producers` shows the way on"));
     let mut fields = Fields::default();
     fields
         .add("chain", status.chain)
-        .add("node", format_args!("{role}, {readiness}, {} peers", status.peers))
+        .add(
+            "node",
+            if is_gateway {
+                format!("a gateway, {readiness}")
+            } else {
+                format!("{role}, {readiness}, {} peers", status.peers)
+            },
+        )
         .add("confirmed", format_args!("block {}", status.confirmed_height))
         .add("final", format_args!("block {}", status.final_height))
-        .add_each("warning", status.reason.iter().chain(&status.time_warning).chain(&stalled))
-        .add("pending", format_args!("{} transactions at this node", status.pending));
+        .add_each("warning", status.reason.iter().chain(&status.time_warning).chain(&stalled));
+    if is_gateway {
+        let mut shown = serde_json::to_value(&status)?;
+        let untold = |name: &str| ["producer", "peers", "pending"].contains(&name);
+        shown.as_object_mut().into_iter().for_each(|it| it.retain(|name, _| !untold(name)));
+        return global.print(&shown, fields);
+    }
+    fields.add("pending", format_args!("{} transactions at this node", status.pending));
     if status.ready && !global.json {
         fields.add_each("committee", client.chain().await.ok().map(|it| it.committee));
         let live = client.at(Level::Confirmed).computations().await?.computations;

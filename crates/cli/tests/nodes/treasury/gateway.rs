@@ -1,7 +1,7 @@
 //! The members' gateway in front of real nodes, and nodes that admit only listed peers.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use marrowgate_abi::{Interface, Type};
@@ -318,6 +318,8 @@ fn every_route_is_classified_and_only_four_answer_without_a_pass() {
             }
         }
     }
+    support::json(door.office.dir(), &format!("status --api {}", door.url));
+    Ran::success(&mut command(door.office.dir(), &format!("status --api {}", door.url)));
     assert_eq!(open, ["/v1/chain", "/v1/genesis", "/v1/health", "/v1/status"]);
     assert_eq!(door.ask("", "/v1/genesis", None).1["genesis"]["allocations"], json!([]));
 
@@ -432,6 +434,22 @@ fn payments_go_in_lists_and_take_effect_once_though_a_node_dies_and_one_member_f
     assert_eq!(paid, Amount(2 * PAYMENTS));
     let refused = block_on(client.send(&pay(u128::MAX / 2), Wait::FINAL, |_| ())).unwrap_err();
     assert!(matches!(refused, marrowgate_client::Error::Rejected { .. }), "{refused}");
+
+    // Reads that demand a block which never comes stay at the node for a second each.
+    marrowgate_node::raise_open_file_limit();
+    let (http, slow) = (http_client(), door.pass("ada"));
+    let (hog, honest) = (format!("/v1/accounts/{ada}?min_final_height=99999999"), door.pass("ben"));
+    let took = block_on(async {
+        let flood = join_all((0..1_200).map(|_| ask(&http, &door.url, &slow, &hog, None)));
+        let read = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let (path, asked) = (format!("/v1/accounts/{}", door.accounts["ben"]), Instant::now());
+            assert_eq!(ask(&http, &door.url, &honest, &path, None).await.0, 200);
+            asked.elapsed()
+        };
+        tokio::select! { took = read => took, _ = flood => panic!("the flood has ended") }
+    });
+    assert!(took < Duration::from_secs(1), "{took:?}");
 
     door.start("--rate 2");
     let served = |pass: &str, path: &str| {
