@@ -9,7 +9,6 @@ mod trustee;
 use marrowgate_ballot::keygen::BadKeygen;
 pub use marrowgate_ballot::vote::MAX_CHOICES;
 use marrowgate_ballot::vote::{self, Terms};
-use marrowgate_client::api::ErrorCode;
 use marrowgate_treasury_types::vote_context;
 pub use marrowgate_treasury_types::{
     CastVote, MAX_TRUSTEES, Meeting, Opening, Panel, Round, SealedTally, Secrecy, SecretBallot,
@@ -163,7 +162,7 @@ impl Reader {
     pub async fn has_secret_ballots(&self) -> Result<bool, Error> {
         match view::<Option<Meeting>>(self.client(), self.treasury().ballots, "meeting", &"").await
         {
-            Err(error) if lacks_method(&error) => Ok(false),
+            Err(error) if error.is_failed_view() => Ok(false),
             read => read.map(|_| true),
         }
     }
@@ -171,7 +170,7 @@ impl Reader {
     /// What a member needs to seal a vote, if the ballot is secret.
     pub async fn secret(&self, ballot: &str) -> Result<Option<SecretBallot>, Error> {
         match view(self.client(), self.treasury().ballots, "secret", &ballot).await {
-            Err(error) if lacks_method(&error) => Ok(None),
+            Err(error) if error.is_failed_view() => Ok(None),
             read => read,
         }
     }
@@ -189,7 +188,7 @@ impl Reader {
     /// A meeting's trustees, and how far they are with their key.
     pub async fn meeting(&self, id: &str) -> Result<Meeting, SecretError> {
         let found = match view(self.client(), self.treasury().ballots, "meeting", &id).await {
-            Err(error) if lacks_method(&error) => None,
+            Err(error) if error.is_failed_view() => None,
             read => read?,
         };
         found.ok_or_else(|| SecretError::NoSuchMeeting(id.into()))
@@ -228,9 +227,4 @@ impl Reader {
             all.extend(page);
         }
     }
-}
-
-/// A busy node's failure to run a view must not make a secret ballot look like an open one.
-fn lacks_method(error: &Error) -> bool {
-    matches!(error, Error::Client(it) if it.code() == Some(ErrorCode::CallFailed) && it.to_string().contains("has no method"))
 }

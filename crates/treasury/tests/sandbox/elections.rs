@@ -4,7 +4,7 @@ use marrowgate_treasury::{
     Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Count, Decision, MAX_SEATS,
     Question, Quorum, SlatePlan, Tally, Who, units,
 };
-use marrowgate_types::{Amount, Call};
+use marrowgate_types::{Action, Amount, Call, Rules};
 
 use crate::chain::*;
 
@@ -169,5 +169,46 @@ fn the_largest_election_fits_what_its_calls_prepay() {
         let placed = [result.chosen, result.tied].concat();
         assert!(placed.len() >= seats.into() && ranked.starts_with(&placed));
         assert_eq!(chain.view::<Option<Tally>>(treasury.ballots, "counts", "e"), Some(expected));
+    }
+}
+
+/// The units of the dearest vote and of the tally, in which each of `count` members marks all that they may.
+/// The ballot is opened under 0.5.0, and then the chain goes on under the rules `from_then_on`.
+fn units_of(count: u64, (candidates, seats): (usize, u8), from_then_on: Rules) -> [u64; 3] {
+    let (all, names) =
+        (members(count, 64), Vec::from_iter((0..candidates).map(|at| format!("n{at}"))));
+    let (mut chain, plan) = (crate::fifth_rules::of_release_5(&all), SlatePlan::new(&names));
+    let slate = (candidates > 16).then(|| plan.slate());
+    let rules = BallotRules { seats, slate, ..BallotRules::PLAIN };
+    chain.run_all(plan.calls(chain.treasury).map(|call| (ANN, call)));
+    let listed = Vec::from_iter(names.iter().map(|it| &**it).filter(|_| slate.is_none()));
+    chain.done::<Ballot>(ANN, opening(&chain, &listed, rules));
+    all.iter().for_each(|it| {
+        _ = chain.sandbox.send(ANN, Action::Transfer { to: it.address, amount: Amount(10_000) })
+    });
+    chain.sandbox.block();
+    chain.sandbox.go_on_under(from_then_on);
+    let vote = chain.treasury.cast_marks("e", &Vec::from_iter(0..seats.into()), &[0; 8]);
+    let voting = chain.run_all(all.iter().map(|it| (it.address, vote.clone())));
+    chain.done::<Ballot>(ANN, chain.treasury.close_ballot("e"));
+    let max_units = units::tally_under(&rules, count);
+    let receipt = chain.call(ANN, Call { max_units, ..chain.treasury.tally("e", 0) });
+    output::<Tally>(&receipt);
+    [voting, receipt.call().unwrap().used.0, max_units.0]
+}
+
+/// The module of rules 6 is built for size, and calls that wait at the move cannot prepay more.
+#[test]
+fn each_further_voter_costs_a_tally_no_more_than_0_5_0_prepaid() {
+    for shape in [(2, 1), (16, 3), (16, 16), (2_000, 1), (2_000, 100)] {
+        for rules in [Rules::FIFTH, Rules::SIXTH] {
+            let ([_, used, prepaid], [vote, more_used, more_prepaid]) =
+                (units_of(100, shape, rules), units_of(300, shape, rules));
+            let (used, prepaid) = (more_used - used, more_prepaid - prepaid);
+            println!(
+                "{shape:?} under rules {rules}: a vote {vote}, and 200 more {used} of {prepaid}"
+            );
+            assert!(used <= prepaid);
+        }
     }
 }
