@@ -4,4 +4,6 @@
 
 **Cause.** A record ends at the committee of its export, and `status` prints only the latest. Every change of the chain gives that another hash.
 
+**Fix.** The refusal says to export the record again, or to give the committee of that time. A record cannot reach a later committee, since it has no later handover.
+
 **Test.** [`treasury/kept_record_is_called_false`](../../tests/regression/cases/treasury/kept_record_is_called_false.py).

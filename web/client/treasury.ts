@@ -181,6 +181,8 @@ export interface DetailedBallot extends Ballot {
   result: BallotResult | null;
   /** Null if anyone can read the votes. Otherwise the tally has only the measure that `rules` count by. */
   secret: SecretBallot | null;
+  /** How many votes its tally has left out, because the board had corrected their keys. */
+  struck: string;
 }
 
 /** What a `Prover` seals a vote with. */
@@ -374,14 +376,26 @@ export class Treasury {
     const ballot = await this.ballot(id, level);
     if (!ballot) return null;
     // Read after the ballot, so that a tally never comes without its result.
-    const [details, tally, secret] = await Promise.all([
-      this.ballotBox.view<Omit<DetailedBallot, keyof Ballot | "secret">>("details", { id }, level),
+    const [details, tally, secret, struck] = await Promise.all([
+      this.ballotBox.view<Omit<DetailedBallot, keyof Ballot | "secret" | "struck">>(
+        "details",
+        { id },
+        level,
+      ),
       ballot.tally && this.ballotBox.view<Ballot["tally"]>("counts", { id }, level),
-      this.#ofSecret<SecretBallot>("secret", { id }, level),
+      this.#sinceRules6<SecretBallot>("secret", { id }, level),
+      ballot.tally && this.#sinceRules6<string>("struck", { id }, level),
     ]);
     const { slate } = details.rules;
     const choices = slate ? await this.candidates(slate) : ballot.question.choices;
-    return { ...ballot, ...details, tally, secret, question: { ...ballot.question, choices } };
+    return {
+      ...ballot,
+      ...details,
+      tally,
+      secret,
+      struck: struck ?? "0",
+      question: { ...ballot.question, choices },
+    };
   }
 
   /** A slate's names, as far as they have been uploaded. A whole slate is read only once. */
@@ -394,14 +408,14 @@ export class Treasury {
   }
 
   /** Ballots of earlier releases lack these views. */
-  async #ofSecret<T>(view: string, args: object, level?: Level): Promise<T | null> {
+  async #sinceRules6<T>(view: string, args: object, level?: Level): Promise<T | null> {
     const hasView = this.ballotBox.methods.some(({ name }) => name === view);
     return hasView ? this.ballotBox.view<T | null>(view, args, level) : null;
   }
 
   /** The hash of a member's secret vote, or null if they have cast none. */
   tracker(ballot: string, who: Who, level?: Level): Promise<Hex | null> {
-    return this.#ofSecret("tracker", { ballot, who }, level);
+    return this.#sinceRules6("tracker", { ballot, who }, level);
   }
 
   /** A member's whole vote, or null if they have cast none or it is secret. */

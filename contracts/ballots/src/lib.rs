@@ -58,7 +58,9 @@ const DETAILS: Map<u32, BallotDetails> = Map::new(b'D');
 /// The deadlines that halts had moved when their ballots were tallied. The ledger forgets old halts.
 const MOVED_DEADLINES: Map<u32, u64> = Map::new(b't');
 /// When the board closed each ballot, since rules 6.
-const CLOSED_MS: Map<u32, u64> = Map::new(b'e');
+const CLOSED_MS: Map<u32, u64> = Map::new(b'*');
+/// How many votes each tally has struck out, if any.
+const STRUCK: Map<u32, u64> = Map::new(b'+');
 /// The number of the last recovery that was paid.
 const RECOVERED: Value<u64> = Value::new(b'x');
 /// The proposals whose action was taken, unless that was under 0.4.0 or earlier.
@@ -203,8 +205,12 @@ mod methods {
     #[call(max_input = MAX_SECRET_BYTES, max_units = 12_000)]
     fn cast_secret(ballot: String, vote: Vec<u8>, replaces: Vec<u64>) {
         let poll = Poll::for_vote(&ballot);
-        let row = votes::record(&poll.roll(&ballot), Vec::new(), Replaces::Named(replaces));
+        let (row, is_anothers) =
+            votes::record(&poll.roll(&ballot), Vec::new(), Replaces::Named(replaces));
         secret::keep((&ballot, poll.number), poll.seats_and_choices(), &row, vote);
+        if is_anothers {
+            secret::REPLACED.insert(&(poll.number, row.0), &());
+        }
     }
 
     /// A trustee's message towards a meeting's key. Posting it again changes nothing.
@@ -266,10 +272,17 @@ mod methods {
         require!(!details.withdrawn, "the ballot was withdrawn, so it has no result");
         require_no_cancel_meanwhile();
         let roll = poll.roll(&id);
-        votes::drop_denied(&roll, ballot.height, poll.end_ms());
+        let struck = votes::drop_denied(&roll, ballot.height, poll.end_ms());
+        if struck > 0 {
+            STRUCK.insert(&poll.number, &struck);
+        }
         let tally = if poll.is_secret() {
             let (opening, context) = opening_of(&poll, &id);
-            secret::tally(poll.number, &opening, context);
+            secret::tally(
+                poll.number,
+                &opening,
+                SealedTally { struck, ..SealedTally::new(context) },
+            );
             save(poll.number, &Ballot { closed: true, ..ballot }, &details);
             NO_COUNTS
         } else {
@@ -375,6 +388,12 @@ mod methods {
     #[view]
     fn corrections(ballot: String) -> u64 {
         votes::denied_since(Poll::of(&ballot).ballot().height).count() as u64
+    }
+
+    /// How many votes the tally has struck out, because the board had corrected their keys.
+    #[view]
+    fn struck(id: String) -> u64 {
+        STRUCK.get(&Poll::of(&id).number).unwrap_or(0)
     }
 
     /// What a member needs to seal a vote, if the ballot is secret.

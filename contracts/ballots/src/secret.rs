@@ -21,6 +21,9 @@ pub(crate) const SECRETS: Map<String, SecretBallot> = Map::new(b'%');
 /// By the ballot's number and the member's address in its roll: their vote, and its ciphertexts.
 #[collection]
 const CAST: Map<(u32, Address), (CastVote, Vec<u8>)> = Map::new(b'&');
+/// The rows of those in which one key's vote has replaced another's.
+#[collection]
+pub(crate) const REPLACED: Map<(u32, Address), ()> = Map::new(b',');
 #[collection]
 pub(crate) const SEALED: Map<String, SealedTally> = Map::new(SEALED_PREFIX);
 /// By a ballot's id and a trustee's index.
@@ -83,6 +86,7 @@ pub(crate) fn keep(
 /// Removes a row's vote, which does not count.
 pub(crate) fn forget(ballot: u32, row: Address) {
     CAST.remove(&(ballot, row));
+    REPLACED.remove(&(ballot, row));
 }
 
 pub(crate) fn tracker(ballot: u32, row: Address) -> Option<Digest> {
@@ -97,9 +101,9 @@ pub(crate) fn page(ballot: u32, after: Option<Address>) -> Vec<(Address, CastVot
 }
 
 /// Adds a ballot's votes times their weights. This loop may span thousands of blocks.
-pub(crate) fn tally(ballot: u32, opening: &Opening, context: Digest) {
-    let (mut sealed, at_once) =
-        (SealedTally::new(context), VOTES_AT_ONCE[usize::from(opening.rules.by_shares)]);
+pub(crate) fn tally(ballot: u32, opening: &Opening, mut sealed: SealedTally) {
+    sealed.replaced = REPLACED.iter_under(&ballot).count() as u64;
+    let at_once = VOTES_AT_ONCE[usize::from(opening.rules.by_shares)];
     // For each point of a vote: the total so far, and then the terms that wait to be added.
     let mut columns = vec![[[ONE, [0; 32]]; 1 + VOTES_AT_ONCE[0]]; 2 * opening.choices()];
     let add = |columns: &mut [[Term; 1 + VOTES_AT_ONCE[0]]], waiting: usize| {

@@ -42,7 +42,7 @@ pub enum Error {
          look it up with `marrowgate status {id}` before you sign it anew"
     )]
     OutcomeUnknown { id: TxId, cause: String },
-    #[error("the node's proof of the balance is not valid: {0}")]
+    #[error("the node's proof is not valid: {0}")]
     BadProof(String),
     #[error(transparent)]
     Oversized(#[from] Oversized),

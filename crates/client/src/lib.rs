@@ -40,7 +40,7 @@ pub use events::Events;
 pub use funds::most_fees;
 pub use marrowgate_api as api;
 pub use members::{BadLink, Invitation};
-pub use proof::{Trusted, VerifiedBalance, proven_entry, verify_balance, verify_final};
+pub use proof::{Trusted, VerifiedBalance, final_committees, proven_entry, verify_balance};
 pub use reads::NonceUse;
 pub use refusal::Refusal;
 pub use relay::Relayed;

@@ -9,7 +9,8 @@ use std::fmt::Display;
 use marrowgate_api::{BalanceProof, EntryProof, HandoverProof};
 use marrowgate_proof::{Entry, follow, proven_decision};
 use marrowgate_types::{
-    Address, Amount, Certificate, Change, Committees, Genesis, Handover, Hash, Height, check_trust,
+    Address, Amount, Certificate, Change, Committee, Committees, Genesis, Handover, Hash, Height,
+    check_trust,
 };
 
 use crate::{Client, Error, Result};
@@ -64,8 +65,9 @@ pub fn verify_balance<'a>(
     address: Address,
     trusted: impl Into<Trusted<'a>>,
 ) -> Result<VerifiedBalance> {
-    let block = claim.certificate.block;
-    verify_final(&claim.certificate, &claim.handovers, trusted.into())?;
+    let (trusted, block) = (trusted.into(), claim.certificate.block);
+    let committees = final_committees(&claim.certificate, &claim.handovers, trusted.genesis)?;
+    check_trust(committees.iter(), trusted.committee).map_err(invalid)?;
     let proof: marrowgate_proof::BalanceProof = borsh::from_slice(&claim.proof).map_err(invalid)?;
     let balance = proof.verify(block.state_root, address).map_err(invalid)?;
     if (claim.address, claim.height, claim.balance) != (address, block.height, balance) {
@@ -74,20 +76,20 @@ pub fn verify_balance<'a>(
     Ok(VerifiedBalance { height: block.height, balance })
 }
 
-/// Checks that `certificate` makes its block final on the `trusted` chain.
-pub fn verify_final(
+/// Checks that `certificate` makes its block final, and gives the committees from the genesis to its own.
+/// Only [`check_trust`] tells whether retired keys could have forged those.
+pub fn final_committees(
     certificate: &Certificate,
     handovers: &[HandoverProof],
-    trusted: Trusted<'_>,
-) -> Result<()> {
-    let committees = handovers.iter().try_fold(Committees::new(trusted.genesis), step)?;
+    genesis: &Genesis,
+) -> Result<Vec<Committee>> {
+    let committees = handovers.iter().try_fold(Committees::new(genesis), step)?;
     let voters = committees.voters(certificate).map_err(invalid)?;
-    let so_far = committees.all()[..=voters.epoch() as usize].iter().map(|it| &**it);
-    check_trust(so_far, trusted.committee).map_err(invalid)?;
-    certificate.verify_final(voters).map_err(invalid)
+    certificate.verify_final(voters).map_err(invalid)?;
+    Ok(committees.all()[..=voters.epoch() as usize].iter().map(|it| Committee::clone(it)).collect())
 }
 
-/// What `claim` shows a contract to hold under `key`. Only [`verify_final`] tells whether its block is real.
+/// What `claim` shows a contract to hold under `key`. Only [`final_committees`] tells whether its block is real.
 pub fn proven_entry(claim: &EntryProof, contract: Address, key: &[u8]) -> Result<Option<Entry>> {
     let block = claim.certificate.block;
     if claim.height != block.height {

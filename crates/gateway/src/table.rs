@@ -258,6 +258,7 @@ pub(crate) const BALLOTS: Methods = Methods {
         ("ballot", Use::Shared(Standing::Holder)),
         ("details", Use::Shared(Standing::Holder)),
         ("counts", Use::Shared(Standing::Holder)),
+        ("struck", Use::Shared(Standing::Holder)),
         ("candidates", Use::Shared(Standing::Holder)),
         ("deadline", Use::Shared(Standing::Holder)),
         ("secret", Use::Shared(Standing::Holder)),

@@ -183,13 +183,26 @@ pub struct SealedTally {
     pub decrypted_by: Vec<u8>,
     /// What the sums hold, or nothing until a threshold has.
     pub totals: Vec<u64>,
+    /// How many votes it has left out, because the board had corrected their keys.
+    pub struck: u64,
+    /// How many of its votes took the place of another key's.
+    pub replaced: u64,
 }
 
 impl SealedTally {
     /// That of no vote, still without its sums.
     pub fn new(context: Digest) -> Self {
-        let (turnout, weight, points, decrypted_by, totals) = Default::default();
-        Self { votes: context, turnout, weight, points, decrypted_by, totals }
+        let (turnout, weight, points, decrypted_by, totals, struck, replaced) = Default::default();
+        Self { votes: context, turnout, weight, points, decrypted_by, totals, struck, replaced }
+    }
+
+    /// How many members' votes have gone through the board's changes of keys, if a trustee must know.
+    ///
+    /// A board could strike out the other votes, or cast them anew with keys of its own, to read one member's
+    /// in the totals. Members do lose keys, so replacements count only once they are half of all votes.
+    pub fn set_aside(&self) -> Option<u64> {
+        let are_many = self.replaced > 0 && 2 * self.replaced >= self.turnout.members;
+        (self.struck > 0 || are_many).then_some(self.struck + self.replaced)
     }
 
     /// The ciphertext of each choice's total.

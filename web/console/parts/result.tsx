@@ -59,6 +59,12 @@ export function Result({ ballot }: { ballot: DetailedBallot }) {
             : `${counted(open, "seat")} not filled.`}
         </Notice>
       )}
+      {ballot.struck !== "0" && (
+        <Notice tone="warn">
+          This leaves out {counted(ballot.struck, "vote")}, cast with keys that the board then said
+          were not their members'.
+        </Notice>
+      )}
       <Paged items={lines} size={16} empty="">
         {(page) => page.map(line)}
       </Paged>

@@ -43,7 +43,7 @@ pub enum SecretError {
     #[error("{0} is no trustee of this meeting: give your trustee's key with --key")]
     NotATrustee(Address),
     #[error("{0}, so this meeting can get no key: the board must appoint trustees under a new id")]
-    Keygen(#[from] BadKeygen),
+    Keygen(BadKeygen),
     #[error(
         "{0} is not the file with which you joined this meeting, or --key is another: give the right \
          one with --trustee-file"
@@ -66,10 +66,23 @@ pub enum SecretError {
          make you expose members' votes: take no part, and tell the board"
     )]
     UnknownCode(Address),
+    #[error(
+        "nothing was sent: the board's changes of members' keys have set aside {set_aside} of the votes that \
+         were cast, and left {left} as they were. A board could do that to read the rest in the totals. Ask \
+         the board why. If you are satisfied, run this again with --set-aside {set_aside}"
+    )]
+    SetAside { set_aside: u64, left: u64 },
     #[error("the node lacks {0} of the votes that count: ask an archive node")]
     MissingVotes(usize),
     #[error("the trustees' shares give no totals: ask another node")]
     NoTotals,
+}
+
+/// It is no `source`, since the message has it already.
+impl From<BadKeygen> for SecretError {
+    fn from(why: BadKeygen) -> Self {
+        Self::Keygen(why)
+    }
 }
 
 impl From<marrowgate_client::Error> for SecretError {
@@ -178,6 +191,14 @@ impl Reader {
     /// The hash of a member's secret vote, if one stands.
     pub async fn tracker(&self, ballot: &str, who: &Who) -> Result<Option<Hash>, Error> {
         view(self.client(), self.treasury().ballots, "tracker", &(ballot, who)).await
+    }
+
+    /// How many votes a ballot's tally has struck out, because the board had corrected their keys.
+    pub async fn struck(&self, ballot: &str) -> Result<u64, Error> {
+        match view(self.client(), self.treasury().ballots, "struck", &ballot).await {
+            Err(error) if error.is_failed_view() => Ok(0),
+            read => read,
+        }
     }
 
     /// The sums of a secret ballot, once it is tallied.

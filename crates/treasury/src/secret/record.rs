@@ -9,9 +9,9 @@ use marrowgate_ballot::keygen::{self, BadKeygen};
 use marrowgate_ballot::opening::{Native, shares_hold, totals_hold};
 use marrowgate_ballot::{Sums, vote};
 use marrowgate_client::api::EntryProof;
-use marrowgate_client::{Trusted, proven_entry, verify_final};
+use marrowgate_client::{Trusted, final_committees, proven_entry};
 use marrowgate_treasury_types::SEALED_PREFIX;
-use marrowgate_types::{Address, ChainId, Hash, encode};
+use marrowgate_types::{Address, ChainId, Hash, Untrusted, check_trust, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ const VOTES_AT_ONCE: usize = 64;
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadRecord {
     #[error("cannot read the record: {0}")]
-    Io(#[from] std::io::Error),
+    Io(std::io::Error),
     #[error(
         "line {0} is not as `treasury ballot export` writes it: the file is cut short, altered or no record"
     )]
@@ -39,11 +39,18 @@ pub enum BadRecord {
     #[error("the record is of another treasury, meeting or ballot")]
     OtherBallot,
     #[error("the record is not that of the chain: {0}")]
-    Proof(#[from] marrowgate_client::Error),
+    Proof(marrowgate_client::Error),
+    #[error(transparent)]
+    Untrusted(Untrusted),
+    #[error(
+        "the record does not reach the committee that you gave. If the chain has changed since it was exported, \
+         export it again, or give the committee of that time. Otherwise the hash is wrong, or the record is false"
+    )]
+    OtherCommittee,
     #[error("the record is false: the chain has no such tally in this treasury")]
     NoTally,
     #[error("the record is false: {0}")]
-    Keygen(#[from] BadKeygen),
+    Keygen(BadKeygen),
     #[error("the record is false: its candidates are not those of the ballot")]
     Candidates,
     #[error(
@@ -107,8 +114,13 @@ impl Anchors {
         if head.chain != trusted.genesis.chain() {
             return Err(BadRecord::OtherChain(head.chain, trusted.genesis.chain()));
         }
-        let verify = |it: &EntryProof| verify_final(&it.certificate, &it.handovers, trusted);
-        Ok(verify(&self.treasury).and(verify(&self.tally))?)
+        [&self.treasury, &self.tally].into_iter().try_for_each(|it| {
+            let committees = final_committees(&it.certificate, &it.handovers, trusted.genesis);
+            match check_trust(committees.map_err(BadRecord::Proof)?.iter(), trusted.committee) {
+                Err(Untrusted::Missed) => Err(BadRecord::OtherCommittee),
+                checked => checked.map_err(BadRecord::Untrusted),
+            }
+        })
     }
 
     /// The tally that they show, and whether the project's module has it.
@@ -118,8 +130,8 @@ impl Anchors {
         ballots: Address,
         id: &str,
     ) -> Result<(SealedTally, bool)> {
-        let named = proven_entry(&self.treasury, fund, BALLOTS_KEY)?;
-        let entry = proven_entry(&self.tally, ballots, &tally_key(id))?;
+        let named = proven_entry(&self.treasury, fund, BALLOTS_KEY).map_err(BadRecord::Proof)?;
+        let entry = proven_entry(&self.tally, ballots, &tally_key(id)).map_err(BadRecord::Proof)?;
         let entry = entry.filter(|_| named.is_some_and(|it| it.value == encode(&ballots)));
         let entry = entry.ok_or(BadRecord::NoTally)?;
         let sealed = borsh::from_slice(&entry.value).map_err(|_| BadRecord::NoTally)?;
@@ -168,7 +180,7 @@ impl Checker {
             return Err(BadRecord::Candidates);
         }
         let panel = bound(head.chain, *ballots, &head.panel);
-        let confirmed = confirmation(&panel, &head.commitments)?;
+        let confirmed = confirmation(&panel, &head.commitments).map_err(BadRecord::Keygen)?;
         let (context, sums) =
             (opening.context(ballots, &confirmed[0]), Sums::new(opening.choices() as u8));
         let secret = SecretBallot { secrecy: opening.secrecy.clone(), key: confirmed[1], context };

@@ -90,7 +90,7 @@ impl<R: BufRead> RecordReader<R> {
 
     fn line(&mut self, most_bytes: u64) -> Result<String, BadRecord> {
         let mut bytes = Vec::new();
-        (&mut self.input).take(most_bytes).read_until(b'\n', &mut bytes)?;
+        (&mut self.input).take(most_bytes).read_until(b'\n', &mut bytes).map_err(BadRecord::Io)?;
         self.lines += 1;
         let line = String::from_utf8(bytes).ok().filter(|it| it.ends_with('\n'));
         line.ok_or(BadRecord::Malformed(self.lines))
@@ -104,7 +104,7 @@ impl<R: BufRead> RecordReader<R> {
             self.has_ended = line == END;
             lines.extend((!self.has_ended).then_some((self.lines, line)));
         }
-        if self.has_ended && !self.input.fill_buf()?.is_empty() {
+        if self.has_ended && !self.input.fill_buf().map_err(BadRecord::Io)?.is_empty() {
             return Err(BadRecord::Malformed(self.lines + 1));
         }
         let read = |(number, line): &(u64, String)| {

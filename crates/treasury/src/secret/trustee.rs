@@ -114,11 +114,13 @@ impl Trustee {
         Ok(Some((round, call(self.treasury.ballots, "trustee_post", &input, units::PROPOSAL))))
     }
 
-    /// Their shares of a tally whose record they have checked. They give none of any other tally of that ballot.
+    /// Their shares of a tally whose record they have checked. They give none of any other tally of that ballot,
+    /// and none unless they know how many votes were [set aside](SealedTally::set_aside).
     pub fn shares_call(
         &mut self,
         meeting: &Meeting,
         tally: &Verified,
+        known_set_aside: Option<u64>,
     ) -> Result<Call, SecretError> {
         let (commitments, deals) = (meeting.posts(Round::Commit), meeting.posts(Round::Deal));
         let (head, sealed) = (tally.head(), tally.sealed());
@@ -127,6 +129,10 @@ impl Trustee {
             != (self.treasury.ballots, &meeting.panel, commitments)
         {
             return Err(super::BadRecord::OtherBallot.into());
+        }
+        if let Some(set_aside) = sealed.set_aside().filter(|&it| Some(it) != known_set_aside) {
+            let left = sealed.turnout.members.saturating_sub(sealed.replaced);
+            return Err(SecretError::SetAside { set_aside, left });
         }
         let (statement, id) = (sealed.statement(), &head.opening.id);
         let shares = self.secrets.key_share(commitments, deals)?.decrypt(&statement, sealed.sums());

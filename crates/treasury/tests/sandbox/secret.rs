@@ -185,6 +185,37 @@ fn a_trustee_never_decrypts_a_second_tally_of_a_ballot() {
 }
 
 #[test]
+fn a_trustee_must_know_if_the_board_has_struck_out_votes_or_had_half_cast_anew() {
+    let all = members(5, 8);
+    for (struck, replaced, must_know) in
+        [(0, 2, None), (0, 3, Some(3)), (1, 0, Some(1)), (2, 1, Some(3))]
+    {
+        let mut it = Election::with_key(&all, 2, 2);
+        it.open(2, BY_MEMBER, 1);
+        all.iter().for_each(|member| (0..2).for_each(|mark| it.vote(member.address, &[mark])));
+        for (at, member) in all.iter().enumerate().take(struck + replaced) {
+            // Each is cast anew first, and a vote that is struck out as well counts once.
+            let key = Sandbox::user(100 + at as u64);
+            it.chain.sandbox.fund(key, marrowgate_types::Amount(1 << 40));
+            it.chain.amend(&[rekey(&member.id, key)]);
+            (0..2).for_each(|mark| it.vote(key, &[mark]));
+            if at < struck {
+                it.chain.amend(&[correct(&member.id, Sandbox::user(200 + at as u64))]);
+            }
+        }
+        it.close_and_tally();
+        let sealed = it.record().check().unwrap().sealed().clone();
+        assert_eq!([sealed.struck, sealed.replaced], [struck as u64, replaced as u64]);
+        assert_eq!(it.chain.view::<u64>(it.chain.treasury.ballots, "struck", ID), sealed.struck);
+        for stated in [None, Some(9), must_know] {
+            it.known_set_aside = stated;
+            let is_refused = matches!(it.shares_call(0), Err(SecretError::SetAside { .. }));
+            assert_eq!(is_refused, must_know.is_some() && stated != must_know);
+        }
+    }
+}
+
+#[test]
 fn the_largest_ballots_fit_what_their_calls_prepay() {
     let all =
         Vec::from_iter((0..46).map(|at| member(&format!("{at:064}"), Sandbox::user(at), 2 + at)));

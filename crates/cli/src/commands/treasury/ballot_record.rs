@@ -33,8 +33,8 @@ pub(super) struct Verify {
     /// The chain's genesis file, from someone whom you trust
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: PathBuf,
-    /// The `committee` that `status` prints at a node which you trust. It is needed once the producers have
-    /// changed or the chain has been restarted
+    /// The `committee` that `status` printed, at a node which you trust, when the record was exported. It is
+    /// needed if the producers had changed by then, or the chain had been restarted
     #[arg(long, env = "MARROWGATE_COMMITTEE", value_name = "HASH")]
     committee: Option<Hash>,
     /// Fail unless the vote with this tracker was counted
@@ -96,11 +96,15 @@ pub(super) fn verify(args: &Verify, global: &Global) -> anyhow::Result<()> {
     );
     ensure!(
         is_counted,
-        "the record is valid, but has no vote with this tracker: a later vote may have replaced it"
+        "the record is valid, but has no vote with this tracker: a later vote has replaced it, or it is among the {} that the board's corrections struck out",
+        verified.sealed().struck
     );
     let head = verified.head();
     notes.add("treasury", head.treasury.to_string());
-    notes.append(Poll::of_record(&verified).facts(verified.outcome().map(|it| it.0)));
+    notes.append(
+        Poll::of_record(&verified)
+            .facts(verified.outcome().map(|it| it.0), verified.sealed().struck),
+    );
     notes.add("votes", verified.sealed().turnout.members);
     if let Some(tracker) = args.tracker {
         notes.text.add("tracker", format_args!("{tracker} was counted"));

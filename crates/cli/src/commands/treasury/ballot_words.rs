@@ -51,6 +51,10 @@ impl Secret {
             notes.text.add_each("decrypted by", by.clone());
             notes.json.insert("decrypted_by".into(), json!(Vec::from_iter(by)));
             notes.json.insert("trustees_needed".into(), panel.threshold.into());
+            let replaced =
+                format!("{} of the votes, by a new key of their member", sealed.replaced);
+            notes.text.add_each("cast anew", (sealed.replaced > 0).then_some(replaced));
+            notes.json.insert("replaced".into(), sealed.replaced.into());
             notes.add("fingerprint", Hash(sealed.statement()).to_string());
         }
     }
@@ -113,10 +117,12 @@ impl Poll {
     }
 
     pub(super) async fn describe(&self, reader: &Reader) -> anyhow::Result<Notes> {
-        Ok(self.facts(reader.counts(&self.ballot.id).await?))
+        let (counts, struck) =
+            tokio::join!(reader.counts(&self.ballot.id), reader.struck(&self.ballot.id));
+        Ok(self.facts(counts?, struck?))
     }
 
-    pub(super) fn facts(&self, counts: Option<Tally>) -> Notes {
+    pub(super) fn facts(&self, counts: Option<Tally>, struck: u64) -> Notes {
         let (Self { ballot, details, choices, closes_ms, .. }, mut notes) =
             (self, Notes::default());
         notes.add("ballot", &*ballot.id).add("question", &*ballot.question.text);
@@ -139,6 +145,9 @@ impl Poll {
         ]);
         notes.json.insert("secret".into(), self.secret.is_some().into());
         self.secret.iter().for_each(|it| it.describe(&mut notes));
+        let why = "of the votes that were cast, because the board corrected their members' keys";
+        notes.text.add_each("struck out", (struck > 0).then(|| format!("{struck} {why}")));
+        notes.json.insert("struck".into(), struck.into());
         match details.result.as_ref().zip(counts) {
             Some((result, tally)) => {
                 self.add_tally(&tally, &mut notes);

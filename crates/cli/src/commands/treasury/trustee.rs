@@ -79,6 +79,9 @@ enum Command {
         id: String,
         #[command(flatten)]
         trust: Trust,
+        /// How many votes the board's changes of keys have set aside. The command says when it needs this
+        #[arg(long, value_name = "N")]
+        set_aside: Option<u64>,
     },
 }
 
@@ -185,7 +188,9 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let reader = Reader::new(&desk.books.client.at(Level::Final), desk.treasury);
     match &args.command {
         Command::Join { id, .. } => join(&desk, &reader, own, id).await,
-        Command::Decrypt { id, trust, .. } => decrypt(&desk, &reader, own, id, trust).await,
+        Command::Decrypt { id, trust, set_aside, .. } => {
+            decrypt(&desk, &reader, own, id, trust, *set_aside).await
+        }
     }
 }
 
@@ -283,6 +288,7 @@ async fn decrypt(
     own: &Own,
     id: &str,
     trust: &Trust,
+    set_aside: Option<u64>,
 ) -> anyhow::Result<()> {
     let meeting = reader.meeting(&reader.opening(id).await?.secrecy.meeting).await?;
     let (Panel { trustees, threshold, .. }, signer) =
@@ -295,7 +301,7 @@ async fn decrypt(
     if missing(&sealed) > 0 && !sealed.decrypted_by.contains(&(index as u8)) {
         let mut trustee = own.trustee(desk, &meeting).await?;
         let verified = check_record(reader, id, trust).await.context("nothing was decrypted")?;
-        send(desk, trustee.shares_call(&meeting, &verified)?).await?;
+        send(desk, trustee.shares_call(&meeting, &verified, set_aside)?).await?;
         notes.text.add("you did", "check the record, and post your shares");
         sealed = read().await?;
     }

@@ -47,6 +47,8 @@ impl Record {
 pub(super) struct Election {
     pub(super) chain: Chain,
     pub(super) rules: BallotRules,
+    /// What the trustees state.
+    pub(super) known_set_aside: Option<u64>,
     names: Vec<String>,
     folder: tempfile::TempDir,
     seeds: Cell<u64>,
@@ -68,7 +70,15 @@ impl Election {
             chain.treasury.propose_to_register(&RegisterAction::AppointTrustees(panel)),
         );
         let (names, seeds, sent) = Default::default();
-        Self { chain, rules: BY_MEMBER, names, folder: tempfile::tempdir().unwrap(), seeds, sent }
+        Self {
+            chain,
+            rules: BY_MEMBER,
+            known_set_aside: None,
+            names,
+            folder: tempfile::tempdir().unwrap(),
+            seeds,
+            sent,
+        }
     }
 
     pub(super) fn appointed(all: &[Member], trustees: usize, threshold: u8) -> Self {
@@ -265,7 +275,11 @@ impl Election {
     }
 
     pub(super) fn shares_call(&self, at: usize) -> Result<Call, SecretError> {
-        self.trustee(at)?.shares_call(&self.meeting(), &self.record().check()?)
+        self.trustee(at)?.shares_call(
+            &self.meeting(),
+            &self.record().check()?,
+            self.known_set_aside,
+        )
     }
 
     pub(super) fn decrypt(&mut self, at: usize) {
