@@ -51,10 +51,10 @@ pub const LOST_KEYS: Map<(u64, Address), ()> = Map::new(b'm');
 /// By a member's number, a height and a key: whether the board said in that block that the key is theirs, and
 /// the block's time. Only a member of whom it has ever denied a key has entries.
 #[collection]
-pub const KEY_STATEMENTS: Map<(u64, (u64, Address)), (bool, u64)> = Map::new(b'7');
+pub const KEY_STATEMENTS: Map<(u64, (u64, Address)), (bool, u64)> = Map::new(b'-');
 /// By a height and a number: an id of the member of whom the board denied a key in that block.
 #[collection]
-pub const DENIALS: Map<(u64, u64), Id> = Map::new(b'8');
+pub const DENIALS: Map<(u64, u64), Id> = Map::new(b'.');
 /// Stands for the revisions to come.
 pub const LATEST: u64 = u64::MAX;
 /// By number: the ids that earlier releases corrected, which did not record when.
