@@ -55,4 +55,4 @@ candidates, and need `--skip-rows`. A report of 400,000 members with 400 subtota
 Every script needs two more options. Subtotals, and a second row with a figure below the total, need `--skip-rows`, in lists too. A daily sheet of changes needs the register's
 totals afterwards, so two registrars who work at once must know of each other's changes.
 
-A sheet that has lost a row is no longer refused for its own total, if the stated totals were counted from its rows. An import then stops at `--leaving`, but a `create` does not.
+At first a sheet that had lost a row was no longer refused for its own total, if the stated totals were counted from its rows. An import then stopped at `--leaving`, but a `create` did not. So `sheet/own_total.rs` checks the uncounted rows below the last member. That guess can only refuse, and `--skip-rows` overrides it.

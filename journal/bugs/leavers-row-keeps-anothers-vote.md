@@ -4,4 +4,6 @@
 
 **Cause.** `correct` denies a key to its last holder only if it was retired as their lost key, and not if they left with it.
 
+**Fix.** It denies the key to a leaver too, for as long as the correction stands.
+
 **Test.** [`treasury/leavers_row_keeps_anothers_vote`](../../tests/regression/cases/treasury/leavers_row_keeps_anothers_vote.py).

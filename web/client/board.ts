@@ -120,7 +120,7 @@ export interface RowChange {
 }
 
 // What an approval prepays. These lie above the commands' closer figures, and the rest is refunded.
-const UNITS = { any: 8_400, row: 11, move: 6, laterMove: 30, change: 220, returned: 80 };
+const UNITS = { any: 10_400, row: 11, move: 6, laterMove: 30, change: 260, returned: 80 };
 /** A payout offers at most this many times the unit price as its tip. */
 const TIP_CAP = 10n;
 const IDS_PER_VIEW = 500;

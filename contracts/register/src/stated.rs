@@ -19,6 +19,18 @@ use crate::members::{Edit, check_id, find, hand_over, stored_id};
 /// How many rows may wait in one call. They are kept in its memory.
 const MAX_WAITING: usize = 2_000;
 
+/// By a key that the board has given to a member: whose lost key it was, or who had left with it.
+#[collection]
+const TAKEN: Map<Address, Taken> = Map::new(b'N');
+
+/// Their votes with the key are void only while the statement that took it stands.
+#[data]
+struct Taken {
+    from: u64,
+    id: Id,
+    by: u64,
+}
+
 impl Edit {
     pub(crate) fn rename(&mut self, id: &str, new_id: &str) {
         check_id(new_id);
@@ -39,6 +51,7 @@ impl Edit {
             self.vacate(&from, &holding, Cause::Moved);
             self.note_move(number, from, to);
             succeed(number, from, to);
+            affirm_key(to, number);
             self.seat((to, last), holding.id, number, holding.shares);
         }
     }
@@ -69,6 +82,9 @@ impl Edit {
         }
         give_key(to, number);
         deny_key(from, number, &holding.id);
+        if let Some(taken) = TAKEN.get(&from).filter(|it| it.by == number) {
+            affirm_key(from, taken.from);
+        }
         note_corrected(&to, REGISTER.is_retired(&to));
         let cause = if note_corrected(&from, false) { Cause::Moved } else { Cause::Removed };
         // A correction may have taken the address from a leaver, who then has it again.
@@ -187,13 +203,26 @@ fn note_corrected(address: &Address, is_retired: bool) -> bool {
     was_retired
 }
 
-/// Notes that `key` is or was that of the member with `number`, and so not the lost key of another.
+/// Notes that `key` is or was that of the member with `number`, and so not another's lost key, nor a leaver's.
 fn give_key(key: Address, number: u64) {
-    if let Some(loser) = REGISTER.loser_of(&key).filter(|it| *it != number)
-        && let Some(last) = FORMER.get(&key).filter(|it| it.number() == loser)
-    {
-        deny_key(key, loser, &last.id);
+    let is_owner = |last: &Departure| match last.cause() {
+        Cause::Left => HOLDINGS.get(&key).is_none_or(|it| it.number() != last.number()),
+        _ => REGISTER.loser_of(&key) == Some(last.number()),
+    };
+    let owner = FORMER.get(&key).filter(is_owner).map(|it| (it.number(), it.id));
+    match owner.or_else(|| TAKEN.get(&key).map(|it| (it.from, it.id))) {
+        Some((from, id)) if from != number => {
+            deny_key(key, from, &id);
+            TAKEN.insert(&key, &Taken { from, id, by: number });
+        }
+        Some(_) => TAKEN.remove(&key),
+        None => {}
     }
+    affirm_key(key, number);
+}
+
+/// Notes that `key` is or was that of the member with `number`, which matters only after a denial.
+fn affirm_key(key: Address, number: u64) {
     if KEY_STATEMENTS.iter_under(&number).next().is_some() {
         let context = context();
         KEY_STATEMENTS.insert(&(number, (context.height, key)), &(true, context.time_ms));

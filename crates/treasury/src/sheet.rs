@@ -5,7 +5,7 @@
 //! those that the user skips by their lines. A row that cannot be right is a [`Mistake`].
 //!
 //! A file that does not match its counts is refused, with its [`Suspects`]. Such a guess may word a
-//! refusal, but never decides what loads.
+//! refusal, but never decides which rows load.
 
 pub mod bank_details;
 pub mod candidates;
@@ -14,6 +14,7 @@ mod error;
 mod id;
 pub mod list;
 mod members;
+mod own_total;
 pub mod pairs;
 mod records;
 mod suspects;
@@ -108,9 +109,9 @@ fn read_table(
     // Each other reading has a smaller sum than this one, so none can match as well.
     let (stated, found) = (options.stated, first.roster.totals());
     if found == stated {
-        return Ok(first.roster);
+        return first.own_total.check(stated).map(|()| first.roster);
     }
-    let members::Reading { doubtful_marks, suspects, .. } = first;
+    let members::Reading { doubtful_marks, suspects, own_total, .. } = first;
     let mut matching = Vec::new();
     for mark in doubtful_marks {
         let other = read(Some(mark)).map(|it| it.roster);
@@ -118,7 +119,7 @@ fn read_table(
     }
     let words = |it: Totals| format!("{} members with {} shares", it.members, it.shares);
     match (matching.pop(), matching.is_empty()) {
-        (Some(only), true) => Ok(only),
+        (Some(only), true) => own_total.check(stated).map(|()| only),
         (Some(_), false) => Err(SheetErrors::UndecidedMark),
         (None, _) => {
             Err(SheetErrors::WrongCounts { stated: words(stated), found: words(found), suspects })

@@ -23,9 +23,12 @@ pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
 pub(crate) const CASH_OUT: Units = Units(250);
 const PER_RETURN: u64 = 80;
-const PER_CHANGE: u64 = 200;
-/// A batch also reads each change from its piece, and checks it against later changes and a registrar's limits.
-const PER_BATCHED_CHANGE: u64 = 199;
+/// The dearest change is a correction. In a batch it is also read from its piece, and checked against later ones.
+const PER_CHANGE: u64 = 260;
+/// A batch is tried in a view before it is approved, so it has no more units than one.
+const MOST_FOR_A_BATCH: u64 = 2_000_000;
+/// How many corrections fit those. A full batch of any other changes does.
+pub const MAX_CORRECTIONS: usize = 7_500;
 const PAYOUT_PER_HUNDRED: u64 = 800;
 /// What rounding, a minimum and withholding add to a part that fits 64 bits, and to a larger one.
 const TERMS_PER_HUNDRED: [u64; 2] = [110, 320];
@@ -108,7 +111,7 @@ pub fn register_action(action: &RegisterAction) -> Units {
     match action {
         RegisterAction::Amend(changes) => amendment(changes.len()),
         RegisterAction::Batch(batch) => {
-            PROPOSAL + Units(u64::from(batch.changes) * PER_BATCHED_CHANGE)
+            amendment(batch.changes as usize).min(Units(MOST_FOR_A_BATCH))
         }
         _ => PROPOSAL,
     }

@@ -477,6 +477,23 @@ fn a_total_below_the_members_neither_stands_in_for_a_lost_row_nor_stops_a_whole_
 }
 
 #[test]
+fn a_sheet_that_contradicts_its_own_total_is_refused_though_the_stated_ones_fit() {
+    for total in [
+        ",1245",
+        "Total shares issued: 1 245,",
+        "\"Total: 3 members, 1,245 shares\",",
+        "Total,,1245",
+    ] {
+        let text = format!("member,shares,paid\na,1200,1\nb,40,2\n\n{total}\n");
+        let error = read_stating(text.as_bytes(), 2, 1_240).unwrap_err().to_string();
+        assert!(error.contains("own total on line 5 is 1245"), "{total}: {error}");
+        let skipping = Options { skipped: vec!["5".parse().unwrap()], ..stating(2, 1_240) };
+        assert_eq!(read_with(text.as_bytes(), &skipping).unwrap().len(), 2);
+        assert!(read_stating(text.replace("245", "240").as_bytes(), 2, 1_240).is_ok(), "{total}");
+    }
+}
+
+#[test]
 fn subtotals_load_only_when_they_are_skipped_by_their_lines() {
     for text in [
         "member;shares\n1;5\n2;7\nNorth;12\n3;1\n4;8\nSouth;9\nTotal;21\n;2027\n",

@@ -7,7 +7,7 @@ use marrowgate_types::{Address, ParseAddressError};
 
 use super::{BadNumber, Flaw, Suspects, TableError};
 use crate::table::quoted;
-use crate::{BadName, Former, MAX_NOTE_BYTES};
+use crate::{BadName, Former, MAX_NOTE_BYTES, Totals};
 
 /// How many rows with one kind of mistake are spelt out, and how many stretches of further lines.
 pub(super) const ROWS_SHOWN: usize = 5;
@@ -27,6 +27,12 @@ pub enum SheetErrors {
         "you stated {stated}, but the file has {found}: look for missing or changed rows{suspects}"
     )]
     WrongCounts { stated: String, found: String, suspects: Suspects },
+    #[error(
+        "the sheet's own total on line {line} is {figure}, but it has {} members with {} shares: look for \
+         missing or changed rows. If that line is no total of them, add --skip-rows {line}",
+        found.members, found.shares
+    )]
+    OwnTotal { line: usize, figure: u64, found: Totals },
     #[error(
         "the column of what is {0} may hold rates, or formulas that were never computed: state its sum \
          in coins, from your own records, with --total-{0}"

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use marrowgate_types::Address;
 
+use super::own_total::OwnTotal;
 use super::suspects::Subtotals;
 use super::{BadRow, COLUMNS, Mistake, Options, SheetErrors, Suspect, Suspects, id};
 use crate::table::number::{self, DECIMAL_MARKS};
@@ -17,6 +18,7 @@ pub(super) struct Reading {
     /// The marks of cells such as `12.000`, which are other numbers if that is a decimal mark.
     pub(super) doubtful_marks: BTreeSet<char>,
     pub(super) suspects: Suspects,
+    pub(super) own_total: OwnTotal,
 }
 
 /// The mark of `1,200` or `1.200` groups thousands, unless it is the `decimal_mark`. No reading mixes
@@ -75,10 +77,12 @@ impl Members<'_> {
             self.refuse(row.line, Mistake::OpenQuote);
         } else if self.header.is_repeated_by(&row) || row.flaws.is_empty() && is_ruled_line() {
         } else if has_id && has_shares || self.has_address(&row) {
+            self.read.own_total = OwnTotal::default();
             if let Some(before) = self.last.replace(row) {
                 self.add_member(&before);
             }
         } else {
+            self.read.own_total.add(&row, self.header.positions[2]);
             self.suspect(row.line, Suspect::Lacks(if has_id { "shares" } else { "id" }));
         }
     }
@@ -109,7 +113,10 @@ impl Members<'_> {
 
     fn finish(mut self) -> Result<Reading, SheetErrors> {
         match self.last.take() {
-            Some(row) if self.is_total(&row) => self.suspect(row.line, Suspect::Total),
+            Some(row) if self.is_total(&row) => {
+                self.read.own_total = OwnTotal::default();
+                self.suspect(row.line, Suspect::Total);
+            }
             Some(row) => self.add_member(&row),
             None => {}
         }

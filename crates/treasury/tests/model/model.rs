@@ -741,14 +741,14 @@ impl Model {
             Act::Close { id } => self.ballots.opened.get_mut(id).unwrap().close(at.now_ms),
             Act::Move { id, to, back_from } => {
                 require(!self.is_half_loaded, Rule::HalfLoaded)?;
-                let present =
-                    self.register.with_id(id).map(|it| self.register.members[&it].address);
+                let present = self.register.with_id(id).map(|it| self.register.address_of(it));
                 require(
                     back_from.is_none_or(|from| Some(from) == present),
                     Rule::LapsesWithRegister,
                 )?;
                 require(self.register.relocate(id, *to, back_from.is_some()), Rule::AddressIsFree)?;
                 if present != Some(*to) {
+                    self.register.affirm(id, *to, at.now_ms);
                     self.note_change(id);
                 }
                 self.revision += 1;

@@ -28,6 +28,8 @@ pub(crate) struct Register {
     displaced: BTreeMap<Address, Person>,
     /// The retired addresses to which a row has been corrected.
     once_retired: BTreeSet<Address>,
+    /// From whom a correction has taken each lost key or leaver's key, and for whom.
+    taken: BTreeMap<Address, (Person, Person)>,
     /// When the board said whether a key is a person's, in order.
     statements: Vec<(u64, Person, Address, bool)>,
     /// Who last gave up each address.
@@ -105,7 +107,20 @@ impl Register {
                         && (self.successors.contains_key(&address)
                             || !self.once_retired.contains(&address));
                     let loser = self.holder_of(address).filter(|_| is_lost);
-                    next.statements.extend(loser.map(|it| (now_ms, it, address, false)));
+                    let leaver = [self.owner_of(address), self.displaced.get(&address).copied()]
+                        .into_iter()
+                        .flatten()
+                        .find(|it| self.leavers.contains_key(it));
+                    let earlier = next.taken.remove(&address).map(|it| it.0);
+                    if let Some(other) = loser.or(leaver).or(earlier).filter(|&it| it != person) {
+                        next.statements.push((now_ms, other, address, false));
+                        next.taken.insert(address, (other, person));
+                    }
+                    let undone = next
+                        .taken
+                        .get(&old.address)
+                        .filter(|it| it.1 == person && old.address != address);
+                    next.statements.extend(undone.map(|it| (now_ms, it.0, old.address, true)));
                     next.statements.push((now_ms, person, old.address, false));
                     next.statements.push((now_ms, person, address, true));
                     (person, Member { address, ..old })
@@ -124,6 +139,11 @@ impl Register {
         }
         *self = next;
         true
+    }
+
+    /// Notes that the board has given `key` to the member with this id.
+    pub(crate) fn affirm(&mut self, id: &str, key: Address, now_ms: u64) {
+        self.statements.extend(self.with_id(id).map(|it| (now_ms, it, key, true)));
     }
 
     /// Whether the last that the board said of `key` and `person` in that time is that it was never theirs.

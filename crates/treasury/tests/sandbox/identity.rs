@@ -171,7 +171,7 @@ fn an_undone_correction_gives_a_leaver_their_address_back_but_no_vote_that_waite
     assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [0, 7]);
     theirs.amend(&[correct("007", NEW)]);
     theirs.done::<Ballot>(ANN, treasury.close_ballot("b"));
-    assert_eq!(theirs.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [90, 7]);
+    assert_eq!(theirs.run::<Tally>(ANN, treasury.tally("b", 20_002)).shares, [90, 0]);
 }
 
 #[test]
@@ -199,6 +199,8 @@ fn a_waiting_vote_counts_if_its_key_was_the_members_when_a_block_held_it() {
 #[test]
 fn a_vote_counts_unless_the_board_has_denied_its_key_when_the_ballot_closes() {
     let (away, back) = (correct("007", NEW), correct("007", OLD));
+    let (takes, gives_up) = (correct("bob", OLD), correct("bob", NEWER));
+    let leaves = Change::Leave { id: "007".into() };
     for (changes, shares) in [
         (vec![away.clone()], 0),
         (vec![rename("007", "7"), correct("7", NEW), Change::Remove { id: "7".into() }], 0),
@@ -208,6 +210,14 @@ fn a_vote_counts_unless_the_board_has_denied_its_key_when_the_ballot_closes() {
         (vec![move_to(NEW), correct("007", NEWER)], 90),
         (vec![move_to(NEW), correct("bob", OLD)], 0),
         (vec![move_to(NEW), lose("bob", OLD)], 0),
+        (vec![away.clone(), move_to(OLD)], 90),
+        (vec![move_to(NEW), takes.clone(), gives_up.clone()], 90),
+        (vec![move_to(NEW), takes.clone(), gives_up.clone(), takes.clone()], 0),
+        (vec![leaves.clone(), takes.clone()], 0),
+        (vec![leaves.clone(), lose("bob", OLD)], 0),
+        (vec![leaves.clone(), takes.clone(), gives_up.clone()], 90),
+        (vec![leaves, takes.clone(), gives_up.clone(), takes.clone()], 0),
+        (vec![away.clone(), takes, gives_up], 0),
     ] {
         let mut chain = paid_and_asked();
         chain.vote(OLD, "b", YES);
@@ -235,20 +245,20 @@ fn the_units_suffice_if_the_key_of_every_voter_is_corrected_and_every_retired_on
     members.iter().for_each(|it| chain.sandbox.fund(it.address, WEALTH));
     chain.run_all(members.iter().map(|it| (it.address, treasury.vote("b", YES))));
     let next = || members.iter().zip(members.iter().cycle().skip(1));
-    for changes in [
-        Vec::from_iter(members.iter().map(|it| rekey(&it.id, hashed(it)))),
-        Vec::from_iter(next().map(|(one, other)| correct(&one.id, other.address))),
-        Vec::from_iter(next().map(|(one, other)| correct(&other.id, hashed(one)))),
+    let all = total_shares(&members);
+    for (changes, counted) in [
+        (Vec::from_iter(members.iter().map(|it| rekey(&it.id, hashed(it)))), all),
+        (Vec::from_iter(next().map(|(one, other)| correct(&one.id, other.address))), 0),
+        (Vec::from_iter(next().map(|(one, other)| correct(&other.id, hashed(one)))), all),
     ] {
         chain.clone().amend(&changes[..32]);
         let action: RegisterAction = chain.batch(ANN, changes);
         chain.done::<Summary>(ANN, treasury.propose_to_register(&action));
+        let mut chain = chain.clone();
+        chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
+        let max_units = units::tally(200)
+            + units::corrected_votes(chain.view(treasury.ballots, "corrections", "b"));
+        let tally = chain.run::<Tally>(ANN, Call { max_units, ..treasury.tally("b", 200) });
+        assert_eq!(tally.shares, [counted, 0]);
     }
-    chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
-    let max_units = units::tally(200)
-        + units::corrected_votes(chain.view(treasury.ballots, "corrections", "b"));
-    assert_eq!(
-        chain.run::<Tally>(ANN, Call { max_units, ..treasury.tally("b", 200) }).shares,
-        [0, 0]
-    );
 }

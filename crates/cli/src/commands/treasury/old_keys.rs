@@ -3,11 +3,13 @@
 //! A payout pays the register of its start. If a member's key is lost, so is their part of it.
 
 use anyhow::bail;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_treasury::{Ahead, Change, Member, PaymentKind, RunningPayout, Who, share_of};
 use marrowgate_types::Amount;
 
 use super::books::Books;
 use super::pay;
+use super::restate::LOOKUPS_AT_ONCE;
 
 #[derive(clap::Args, Clone, Copy)]
 pub(super) struct Despite {
@@ -49,21 +51,18 @@ impl OldKeys {
         changes: &[Change],
         despite: Despite,
     ) -> anyhow::Result<Self> {
-        let mut rows = Vec::new();
-        for change in changes {
-            if let Change::Move { id, address }
+        let row_before = async |change: &Change| {
+            let (Change::Move { id, address }
             | Change::MoveBack { id, address, .. }
-            | Change::Correct { id, address } = change
-            {
-                rows.extend(
-                    books
-                        .reader
-                        .member(&Who::Id(id.clone()))
-                        .await?
-                        .filter(|it| it.address != *address),
-                );
-            }
-        }
+            | Change::Correct { id, address }) = change
+            else {
+                return Ok(None);
+            };
+            let row = books.reader.member(&Who::Id(id.clone())).await?;
+            anyhow::Ok(row.filter(|it| it.address != *address))
+        };
+        let lookups = stream::iter(changes.iter().map(row_before)).buffered(LOOKUPS_AT_ONCE);
+        let rows = lookups.try_collect::<Vec<_>>().await?.into_iter().flatten();
         Self::check(books, rows, despite).await
     }
 

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_treasury::{
-    BatchPlan, CashOut, CashOutStage, Cause, Change, HAS_NO_OWNER, Identity, MAX_AMENDMENTS,
-    MAX_BATCH_CHANGES, Member, NOBODY, NewAccounts, Payee, RegisterAction, Stated, Who,
-    account_number, check_payable, sheet,
+    Ballot, BatchPlan, CashOut, CashOutStage, Cause, Change, HAS_NO_OWNER, Identity,
+    MAX_AMENDMENTS, MAX_BATCH_CHANGES, Member, NOBODY, NewAccounts, Payee, RegisterAction, Stated,
+    Who, account_number, check_payable, sheet, units,
 };
 use marrowgate_types::Address;
 
@@ -22,7 +22,7 @@ use super::old_keys::{Despite, OldKeys};
 use super::undo::Wish;
 use crate::{Global, show};
 
-const LOOKUPS_AT_ONCE: usize = 16;
+pub(super) const LOOKUPS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub(super) struct Rows {
@@ -155,7 +155,11 @@ fn who(name: &str) -> Who {
 
 pub(super) async fn run(args: Rows, reason: Reason, global: &Global) -> anyhow::Result<()> {
     let (pairs, desk) = (args.read()?, args.send.open(global).await?);
-    let most = if reason == Reason::Lose { MAX_AMENDMENTS } else { MAX_BATCH_CHANGES };
+    let most = match reason {
+        Reason::Lose => MAX_AMENDMENTS,
+        Reason::Correct { .. } => units::MAX_CORRECTIONS,
+        _ => MAX_BATCH_CHANGES,
+    };
     ensure!(pairs.len() <= most, "nothing was sent: give at most {most} members at a time");
     let books = &desk.books;
     let mut planner =
@@ -418,7 +422,8 @@ pub(super) async fn check_addresses(books: &Books, changes: &[Change]) -> anyhow
     check_payable(&books.client, &rows).await.context("nothing was sent")
 }
 
-/// Notes the open cash-outs that will follow a lost key, and each address that was retired or a leaver's.
+/// Notes the open cash-outs that will follow a lost key, each address that was retired or a leaver's, and the
+/// ballots that may lose a vote.
 pub(super) async fn describe_consequences(
     books: &Books,
     changes: &[Change],
@@ -453,8 +458,19 @@ pub(super) async fn describe_consequences(
         };
         Ok(cash_outs.into_iter().map(line).collect())
     };
-    let lines: Vec<_> =
+    let mut lines: Vec<_> =
         stream::iter(changes.iter().map(lines_of)).buffered(LOOKUPS_AT_ONCE).try_concat().await?;
+    if changes.iter().any(|it| matches!(it, Change::Correct { .. } | Change::Lose { .. })) {
+        let now = books.client.guardian(reader.treasury().register).await?.time.0;
+        for Ballot { id, question, closed, .. } in reader.ballots().await? {
+            if !closed && question.closes_ms.is_none_or(|ms| now <= ms) {
+                lines.push(("warning", format!(
+                    "the ballot {id:?} is open: a vote in it will not count if this takes its key from its \
+                     member. Only an undoing before the ballot's end brings it back"
+                )));
+            }
+        }
+    }
     for name in ["warning", "follows"] {
         let own = Vec::from_iter(lines.iter().filter(|it| it.0 == name).map(|it| &*it.1));
         if !own.is_empty() {
