@@ -178,6 +178,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [versions](versions.md) | How do the rules change while old blocks still replay? |
 | [rules-5](rules-5.md) | How do new chains begin on mended rules, while running ones keep theirs until they move? |
 | [room-in-the-formats](room-in-the-formats.md) | How were the encodings made ready for new kinds of transaction? |
+| [rules-6-first](rules-6-first.md) | Why did rules 6 begin empty, and which producer still syncs without proof? |
 
 ## Speed and scale
 
@@ -217,7 +218,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [ledger-layers](ledger-layers.md) | Where do the differences between versions of the rules live? |
 | [replica-parts](replica-parts.md) | How was the replica split into parts that own their state? |
 | [dependencies](dependencies.md) | What does the code assume of its libraries? |
-| [binary-size](binary-size.md) | Why had the binary grown by two fifths, and what shrank it? |
+| [binary-size](binary-size.md) | What shrank the binary, and why did the time of a first build matter more? |
 | [overflow-checks](overflow-checks.md) | How does every build keep its overflow checks? |
 | [simulator](simulator.md) | How can a meeting of faults be repeated from a seed? |
 | [recovery-models](recovery-models.md) | How are restores and restarts checked, and what did those checks find? |

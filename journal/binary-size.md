@@ -35,6 +35,21 @@ The speed did not change beyond the noise. These ran in turn on a busy machine, 
 
 A clean build with 8 jobs took 392 s where it had taken 318, in one run each and under different loads.
 
+## Undone: the first build matters more
+
+Nobody had asked for a small binary, but every newcomer waits for the README's first command. With one unit, the last crate alone took over three minutes, mostly on one core.
+These are clean release builds on 32 quiet cores, in turn, at commits that differ only in that setting.
+
+| | One unit | 16 units |
+| --- | --- | --- |
+| the build, s | 340; 338; 348 | **156; 164; 151** |
+| of that, the last crate and the link, s | 184; 208; 213 | 65; 69; 64 |
+| processor time, s | 1,788; 1,734; 1,682 | 2,087; 2,197; 2,050 |
+| the binary, MB | 56.4 | 78.5 |
+
+So releases use 16 units again. That costs a fifth more processor time, so on 2 or 4 cores it is probably no gain, which was not measured. The binary's speed was not timed again.
+Of what remains, 65 s are the last crate with thin LTO, and 22 s are the C library of TLS.
+
 ## Not tried
 
 Stripping the symbols would save 6 MB and lose the backtraces. Aborting at a panic would save the code that cleans up, but it changes what a panic in one task does to a node.
