@@ -10,7 +10,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, ROOT, say, verdict, wait_for
 from harness.laggard import Laggard, Relay
-from harness.signing import Account, call, le, submit, transfer
+from harness.signing import Account, call, le, store, transfer
 
 link = Laggard(block_time="50ms", settings=["chain.keep_blocks=16", f"chain.archive={str(CONTROL).lower()}"])
 net = link.net
@@ -23,7 +23,7 @@ loser = sender.sign(transfer(someone("payee"), 1), 9)
 path = f"/v1/transactions/{loser[0]}"
 link.cut = second.cut = True
 time.sleep(0.3)
-assert submit(net, 1, [loser]) and submit(net, 2, [loser])
+assert store(net, 1, [loser]) and store(net, 2, [loser])
 sender.post([winner])
 wait_for(lambda: net.status(winner[0]) == "running")
 link.cut = False
