@@ -304,10 +304,14 @@ fn repeats_of_a_pending_dividend_are_all_stopped_by_one_cancel() {
     let (office, treasury) = slow_office(3);
     let dividend = format!("treasury dividend {treasury} 10 --id q1");
     let start = |tip| office.start("ann", &format!("{dividend} --tip {tip}"));
-    let mut calls = office.without_blocks(|| ["0.000001", "0.000002"].map(start));
-    assert_ne!(calls[0], calls[1]);
     let client = office.network.client(0);
     let running = || block_on(client.computations()).unwrap().computations.pop();
+    // A first try waits for a block to hold its proposal, which then outlasts the cancel.
+    let first = start("0");
+    support::until("the first try to begin", running);
+    office.run("ann", &format!("cancel {first}"));
+    let mut calls = office.without_blocks(|| ["0.000001", "0.000002"].map(start));
+    assert_ne!(calls[0], calls[1]);
     let winner = support::until("the payout to begin", running).id;
     calls.sort_by_key(|&call| call == winner);
     office.until(calls[0], "failed");
