@@ -83,9 +83,7 @@ impl Replica {
                 matches!(producer.consensus.standing(), Standing::Recovering | Standing::Voting)
             }
             Role::Follower(follower) => {
-                follower.up_to_date
-                    && self.position().is_rooted()
-                    && (self.pin.is_settled() || !self.lacks_handovers())
+                follower.up_to_date && self.position().is_rooted() && !self.lacks_handovers()
             }
         };
         self.pin.review(&self.port.io(), &self.chain, self.readiness.is_abreast());
