@@ -28,7 +28,7 @@ The last column had a quieter machine, so its rate is flattered.
 
 **Wrong guess: that all reads can share a queue.** The bench follows the blocks with one request after another, and each waited over a second behind the members' reads. It fell 16 s behind, as any explorer would.
 
-With no refusals, a crowd's wait is the number of its connections divided by the node's rate. That is 1.1 s here, and it would be 8 s on a node that serves only 2,000 a second.
+With no refusals, a crowd's wait is the number of its connections divided by the node's rate. That is 1.1 s here and 1.5 s on one core, where 10,073 a second were final with a p99 of 2,001 ms. It would be 8 s on a node that serves only 2,000 a second.
 A member's wait is then spent on their read, which is never refused, since a refusal would cost as much.
 
 ## What the queues replaced, and what they could not
@@ -43,22 +43,26 @@ The 1.5 s stay of a refused request is gone, and so is the extra lateness that a
 
 ## Followers
 
-A follower cannot tell a lasting overload from the end of a backlog, and [two rules that guessed](the-chains-pace.md#wrong-guesses) refused senders wrongly. Its upstream knows: forwarded transactions wait in its lobby, or they do not.
+A follower cannot tell a lasting overload from the end of a backlog, and [two rules that guessed](the-chains-pace.md#wrong-guesses) refused senders wrongly. Its upstream knows how full its own pool is.
 
 | Option | Outcome |
 | --- | --- |
 | Withholding acknowledgements while the pool is full | Not built. A follower could not tell that from a lossy link, and its window would shrink |
 | A field in the status | Not built. Release 0.5.0 could not read it |
-| **A notice when the lobby fills and when it empties, passed down the tree** | Kept. It is an acknowledgement of a name that no flight has, which 0.5.0 ignores |
+| **A notice when the pool fills and when it has room again, passed down the tree** | Kept. It is an acknowledgement of a name that no flight has, which 0.5.0 ignores |
 
 A follower that has been told still takes 1/32 of a block, so its few senders are not shut out by a flood elsewhere. Hundreds of busy followers could therefore still hold several blocks between them.
 
-These are simulated, with 2 s slots and three times what blocks hold. Blocks were full throughout.
+One real producer was offered three times what its blocks hold, through six followers. Each line adds to the one before it.
 
-| Producers | Entrances | The longest wait, in slots |
-| ---: | --- | ---: |
-| 1 | 1 follower; 12 | 2.7; 2.7 |
-| 4 | 12 followers; 40 | 2.9; 2.9 |
-| 4 | themselves and 12 followers | 3.3 at the onset, then 2.9 |
+| | 2 s slots: final a second; the p99 of the admitted, ms | 300 ms slots |
+| --- | --- | --- |
+| before | blocks full; 31,584 | |
+| a notice while forwarded transactions wait in the lobby | 5,635; 6,256 | 5,522; 1,084 |
+| the notice comes when the pool is three quarters full | 5,454; 3,457 and 5,470; 3,521 | 5,105; 572 |
+| a follower admits again as soon as it is told of room | 5,680; 3,761 | 5,594; 749 |
 
-Seeds 0 to 549 passed, and so did the two that had caught the earlier rules.
+The first rule was late, since everything on its way still joined the queue. With the second, a follower that had refused one sender refused all for a slot, and blocks ran short.
+In the simulator the longest wait is now 1.9 slots through 12 followers of one producer, and 2.5 through four producers and their 12 followers.
+
+Seeds 0 to 1,499 passed, and so did the two that had caught the earlier rules.

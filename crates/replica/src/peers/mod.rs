@@ -79,7 +79,7 @@ pub(crate) struct Link {
     /// How often it has asked for a place since the last heartbeat.
     pub(crate) joins: u32,
     pub(crate) flushes: Flushes,
-    /// Whether it has said that forwarded transactions wait for room, and whether it was told so.
+    /// Whether it has said that it or a node above it is nearly full, and whether it was told so.
     pub(crate) is_full: bool,
     pub(crate) was_told_full: bool,
     /// Whether it has sent a status since it was last shown handovers, and when it may be again.

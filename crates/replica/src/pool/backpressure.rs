@@ -1,7 +1,7 @@
 //! Telling the followers below that what they forward has to wait for room in a block.
 //!
 //! A follower cannot see that for itself: a full block may be the last of a backlog. So a node whose
-//! lobby holds forwarded transactions says so, and so does every follower that has been told. They then
+//! pool is nearly full says so, and so does every follower that has been told. They then
 //! refuse their own clients, until they are told that there is room again.
 //!
 //! Both notices are receipts for a name that no flight has, which a node of 0.5.0 ignores.
@@ -14,7 +14,7 @@ const FULL: Name = [0xff; 32];
 const HAS_ROOM: Name = [0; 32];
 
 impl Around<'_> {
-    /// Whether forwarded transactions wait at a node between this follower and the producers.
+    /// Whether a node between this follower and the producers is nearly full.
     pub(super) fn is_upstream_full(&self) -> bool {
         self.upstream.and_then(|peer| self.peers.links.get(&peer)).is_some_and(|link| link.is_full)
     }
@@ -30,9 +30,13 @@ impl Around<'_> {
 impl Mempool {
     /// Tells each follower that it feeds what that does not know yet.
     pub(super) fn push_back(&mut self, around: &mut Around<'_>) {
-        let is_full = self.intake.has_lobby || around.is_upstream_full();
+        let is_full = self.intake.is_nearly_full || around.is_upstream_full();
         if !std::mem::replace(&mut self.was_full, is_full) && !is_full {
             return;
+        }
+        if !is_full && !around.io.is_producer() {
+            // Waiting out the slot for which it was shut would leave the next block short.
+            self.door.shut(around.steady, 0);
         }
         let mut untold = Vec::new();
         for (&peer, link) in &mut around.peers.links {

@@ -44,8 +44,8 @@ pub(super) struct Intake {
     reading_back: Option<usize>,
     pub(super) load: Load,
     pub(super) last_block: LastBlock,
-    /// Whether forwarded transactions wait for room in the pool.
-    pub(super) has_lobby: bool,
+    /// Whether forwarded transactions will soon have to wait for room in the pool.
+    pub(super) is_nearly_full: bool,
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
     pub(super) oldest: Option<Location>,
     repeats_taken: u64,
@@ -80,7 +80,7 @@ impl Intake {
             reading_back,
             load,
             last_block: LastBlock::default(),
-            has_lobby: false,
+            is_nearly_full: false,
             oldest,
             repeats_taken: 0,
             shown: 0,
@@ -262,13 +262,13 @@ impl Mempool {
             repeats_taken,
             full_for_ms,
             admission_is_due,
-            has_lobby,
+            is_nearly_full,
         } = report;
         if admission_is_due {
             self.submit(around, Source::Follower, Vec::new());
         }
         full_for_ms.inspect(|&ms| self.door.shut(around.steady, ms));
-        (self.intake.repeats_taken, self.intake.has_lobby) = (repeats_taken, has_lobby);
+        (self.intake.repeats_taken, self.intake.is_nearly_full) = (repeats_taken, is_nearly_full);
         (self.intake.load, self.intake.oldest) = (load, oldest);
         // No other node could see a lone producer's calls into a block.
         let alone = around.io.producers == 1 && around.io.me.producer().is_some();

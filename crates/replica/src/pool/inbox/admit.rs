@@ -7,7 +7,7 @@ use marrowgate_store::segments::Location;
 use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction, Units};
 
 use super::journal::Held;
-use super::lobby::has_room_for_unpaid;
+use super::lobby::{has_room_for_paying, has_room_for_unpaid};
 use super::pool::{Contents, Share, Standing, defence};
 use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
@@ -141,6 +141,8 @@ impl Inbox {
             self.journal.sync()?;
         }
         self.admission = Some(admission);
+        let taken = self.pool.lock().load.weight(BatchKind::Ordinary);
+        self.is_nearly_full = !has_room_for_paying(taken, room.ordinary_weight);
         Ok(self.finish(report))
     }
 

@@ -27,7 +27,12 @@ pub(super) struct Lobby {
     unpaid: Line,
 }
 
-/// Whether a pool that has `taken` so much of the `most` that it may takes what will not pay.
+/// Whether a pool that has `taken` so much of the `most` that it may takes what waits here and will pay.
+pub(super) fn has_room_for_paying(taken: Units, most: Units) -> bool {
+    taken.0 < most.0 - most.0 / FREE_SHARE
+}
+
+/// The same for what will not pay.
 pub(super) fn has_room_for_unpaid(taken: Units, most: Units) -> bool {
     taken.0 < most.0.div_ceil(UNPAID_SHARE)
 }
@@ -35,11 +40,6 @@ pub(super) fn has_room_for_unpaid(taken: Units, most: Units) -> bool {
 impl Lobby {
     pub(super) fn is_empty(&self) -> bool {
         self.paying.ids.is_empty() && self.unpaid.ids.is_empty()
-    }
-
-    /// Whether any that will pay waits.
-    pub(super) fn is_backed_up(&self) -> bool {
-        !self.paying.ids.is_empty()
     }
 
     /// Whether it waits among those that pay, which a repeat must not overtake.
@@ -53,7 +53,7 @@ impl Lobby {
 
     /// The next, if a pool that has `taken` so much of the `most` that it may has room for it.
     pub(super) fn next(&mut self, taken: Units, most: Units) -> Option<Arc<Transaction>> {
-        let paying = self.paying.next_if(taken.0 < most.0 - most.0 / FREE_SHARE);
+        let paying = self.paying.next_if(has_room_for_paying(taken, most));
         paying.or_else(|| self.unpaid.next_if(has_room_for_unpaid(taken, most)))
     }
 

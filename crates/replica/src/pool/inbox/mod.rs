@@ -66,8 +66,7 @@ pub(crate) struct Report {
     pub(crate) full_for_ms: Option<u64>,
     /// Whether blocks may have made room for forwarded transactions that wait for it.
     pub(crate) admission_is_due: bool,
-    /// Whether any of those will pay.
-    pub(crate) has_lobby: bool,
+    pub(crate) is_nearly_full: bool,
 }
 
 pub(crate) struct Inbox {
@@ -76,6 +75,8 @@ pub(crate) struct Inbox {
     pool_bytes: u64,
     pool: Pool,
     lobby: Lobby,
+    /// Whether the last admission left the pool no room for what waits in the lobby.
+    is_nearly_full: bool,
     journal: Journal,
     /// Kept from one job to the next while the confirmed state stays the same.
     admission: Option<Admission>,
@@ -124,6 +125,7 @@ impl Inbox {
             pool_bytes,
             pool: Pool::default(),
             lobby: Lobby::default(),
+            is_nearly_full: false,
             journal: Journal::open(disk, committee.chain(), confirmed)?,
             admission: None,
             elsewhere: Elsewhere::default(),
@@ -188,7 +190,7 @@ impl Inbox {
             load: pool.load,
             oldest: pool.first_record(),
             repeats_taken: self.repeats_taken,
-            has_lobby: self.lobby.is_backed_up(),
+            is_nearly_full: self.is_nearly_full,
             ..report
         }
     }
@@ -263,7 +265,7 @@ impl Inbox {
             self.take_back_live(state, &mut report)?;
         }
         self.send_due(state.height(), &mut report);
-        report.admission_is_due = !self.lobby.is_empty();
+        report.admission_is_due = self.is_nearly_full || !self.lobby.is_empty();
         if is_ready {
             self.send_written_off(state.height(), &mut report);
         }

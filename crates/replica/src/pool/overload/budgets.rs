@@ -89,7 +89,7 @@ pub(crate) struct Measures {
     pub(crate) other_cancels: Units,
     /// Whether a node between this follower and the producers may soon have to drop a forwarded cancel.
     pub(crate) upstream_refuses_cancels: bool,
-    /// Whether forwarded transactions wait for room at such a node.
+    /// Whether the pool of such a node is nearly full.
     pub(crate) is_upstream_full: bool,
     /// Whether it needs another node to get its transactions into a block, and reaches none.
     pub(crate) is_cut_off: bool,
