@@ -32,8 +32,7 @@ const MAX_BLOCKING_THREADS: usize = 32;
 pub enum Priority {
     /// A block waits for this work.
     Chain,
-    /// A pool that passes on every client's requests and replies, and has fewer threads than there are
-    /// cores. Its blocking work is in the background.
+    /// A pool that passes on every client's requests and replies. Its blocking work is in the background.
     Dispatch,
     /// Status, health and metrics, which must answer while the node is overloaded. They rank with
     /// `Dispatch`, and so does their blocking work, which must be paced.

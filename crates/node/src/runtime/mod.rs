@@ -225,7 +225,7 @@ async fn serve(
     let (threads, naps) = (settings.process.threads(), Naps::new(REQUESTS_ROUND));
     let queues = RequestQueues::default();
     let (its_queues, its_naps) = (queues.clone(), naps.clone());
-    let requests = idling_pool("api", task_threads(threads), Priority::Dispatch, move || {
+    let requests = idling_pool("api", threads, Priority::Dispatch, move || {
         if !its_queues.begin_round() {
             its_naps.take();
         }
