@@ -35,8 +35,7 @@ impl Mempool {
             return;
         }
         if !is_full && !around.io.is_producer() {
-            // Waiting out the slot for which it was shut would leave the next block short.
-            self.door.shut(around.steady, 0);
+            self.door.open();
         }
         let mut untold = Vec::new();
         for (&peer, link) in &mut around.peers.links {

@@ -233,6 +233,7 @@ impl Mempool {
                     [mempool.intake.load, report.load].map(|it| it.weight(BatchKind::Ordinary));
                 mempool.intake.last_block =
                     LastBlock::new(weight, around.batches.capacity(), pooled);
+                mempool.door.open();
             }
             if reads_back {
                 mempool.intake.reading_back.iter_mut().for_each(|jobs| *jobs -= 1);

@@ -215,6 +215,11 @@ impl Door {
     pub(crate) fn shut(&self, now: Moment, ms: u64) {
         self.0.lock().shut = Some((now.after_ms(ms), ms));
     }
+
+    /// Lets them in again, since room has been made. Waiting out the time would leave a block short.
+    pub(crate) fn open(&self) {
+        self.0.lock().shut = None;
+    }
 }
 
 impl State {
