@@ -34,6 +34,17 @@ Checking the key on every request would add a read to each payment, and the read
 
 Payments are gathered for 4 ms into one held list. A list is answered when all of it is final, so one transaction that stays pending holds up the others in its list, for at most 5 s.
 Following blocks at the gateway, as the prototype did, avoids that, but an outcome lacks the payer and the refund, so it cannot give the status that a node would. Calls go in lists of their own.
+A node that is older than the gateway refuses a whole list for one form that it cannot read, which let one member get others' payments refused. Such a list is now halved until only that request is left.
+
+Measured with `examples/crowd.rs`: 12,000 members, each on a connection of their own with a pass already admitted, for 14 s, with every reply checked. The gateway and a lone producer had 2 cores each on a crowded machine, in the test profile's build.
+
+| Offered each second | Final | Median | p99 | Gateway, each payment | Node, each payment |
+| --- | --- | --- | --- | --- | --- |
+| 15,000 (three runs) | all | 230 to 331 ms | 374 to 645 ms | 53 to 54 µs | 32 to 36 µs |
+| 25,000 (one run) | all | | 997 ms | 50 µs | 31 µs |
+
+The prototype, which checked no passes, carried 20,000 on 0.6 cores, or 30 µs each. With the machine twice as crowded, p99 was 837 and 1,881 ms, and two runs never began:
+each first sign-in of a member with a plain key costs a view, and 12,000 of those took over 30 s.
 
 ## Limits by key, not by account or address
 

@@ -132,14 +132,18 @@ impl Gateway {
                 bytes += waiting.bytes.len();
                 list.push(waiting);
             }
-            tokio::spawn(self.clone().deliver(terms, list));
+            self.dispatch(terms, list);
         }
+    }
+
+    fn dispatch(self: &Arc<Self>, terms: Terms, list: Vec<Waiting>) {
+        tokio::spawn(self.clone().deliver(terms, list));
     }
 
     async fn deliver(self: Arc<Self>, terms: Terms, mut list: Vec<Waiting>) {
         let count: usize = list.iter().map(|it| it.count).sum();
         let mut body = encode(&(count as u32));
-        list.iter_mut().for_each(|it| body.extend(std::mem::take(&mut it.bytes)));
+        list.iter().for_each(|it| body.extend(&it.bytes));
         let Terms { until, at, hold_ms, .. } = terms;
         let held =
             until.map(|until| format!("&until={until}&hold_ms={hold_ms}")).unwrap_or_default();
@@ -149,6 +153,11 @@ impl Gateway {
         });
         // A member may have gone.
         match whole {
+            // An older node refuses a whole list for one transaction that it cannot read, and stores none.
+            Err(refusal) if !refusal.problem.code.is_temporary() && list.len() > 1 => {
+                let half = list.split_off(list.len() / 2);
+                [list, half].into_iter().for_each(|half| self.dispatch(terms, half));
+            }
             Err(refusal) => list.into_iter().for_each(|it| _ = it.tell.send(Err(refusal.clone()))),
             Ok(Told { entries, height, freshness }) => {
                 let mut entries = entries.into_iter();

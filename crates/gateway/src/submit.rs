@@ -1,7 +1,7 @@
 //! Taking a member's transactions, on the terms of a node's `POST /v1/transactions`.
 //!
 //! A node checks each transaction's key, so a payment costs no read of the account's keys. The gateway
-//! asks for those only before it tells of a refusal, or of a transaction that another key has signed.
+//! asks for those only for a call, a refusal, or a transaction that another key has signed.
 
 use std::sync::Arc;
 
@@ -95,7 +95,8 @@ impl Gateway {
             Kind::Denied => Err(not_for_members()),
             Kind::Plain(least) => caller.require(least),
             Kind::Call(call) => {
-                caller.require(Standing::Holder)?;
+                // Whether a call is allowed may depend on what the account has done.
+                Box::pin(self.check(caller, Standing::Holder, None)).await?;
                 let allowed =
                     self.allow_call(body.sender, call.contract, &call.method, &call.input);
                 Box::pin(allowed).await

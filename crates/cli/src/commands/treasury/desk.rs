@@ -346,7 +346,8 @@ impl Desk<'_> {
         }
         let tip = self.args.tip(&self.books.params)?;
         call.tip = tip.unwrap_or_default();
-        if !is_long && first.is_none() {
+        // A gateway shows no rivals to outbid, and passes on no call that could have any.
+        if !is_long && first.is_none() || self.books.client.has_met_gateway() {
             return Ok(call);
         }
         // A short call offers no tip of its own accord.

@@ -121,6 +121,9 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         None => Who::Address(global.sender().context("name a member, or give a key")?),
     };
     let books = args.read.open(global).await?;
+    if books.client.has_met_gateway() {
+        return own_statement(&books, &who).await?.print(global);
+    }
     let (identity, mut notes) = (books.reader.identity(&who).await?, Notes::default());
     if let Some(Identity { number, id, member, left, is_unknown }) = &identity {
         notes.add("member", &**member.as_ref().map_or(id, |member| &member.id));
@@ -196,6 +199,31 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         );
     }
     notes.print(global)
+}
+
+/// The part of a statement that a gateway gives: nothing of earlier accounts, nor of the bank's runs.
+async fn own_statement(books: &Books, who: &Who) -> anyhow::Result<Notes> {
+    let &Who::Address(address) = who else {
+        bail!("a gateway finds no member by id: leave the id out to see your own statement");
+    };
+    let identity = books.reader.identity(who).await?;
+    let Identity { id, member, .. } = identity.context("the treasury knows of no such member")?;
+    let mut notes = Notes::default();
+    notes.add("member", id).add("address", address.to_string());
+    notes.add_money("balance", books.balance(address).await?, books.params.decimals);
+    match member {
+        Some(member) => notes.add("shares", member.shares.to_string()),
+        None => notes.add("left", "this member is not in the register now"),
+    };
+    let (_, dividends) = add_dividends(books, who, &mut notes).await?;
+    let (_, ballots) = add_ballots(books, who, &mut notes).await?;
+    cash_out::describe_in_line(books, address, &mut notes).await?;
+    cash_out::describe(books, &books.reader.cash_outs_of(who).await?, &[], &mut notes);
+    let unknown = |id| format!("whether you had a part in {id}: ask the treasurer");
+    notes.text.add_each("unknown", dividends.iter().chain(&ballots).map(unknown));
+    notes.json.insert("unknown_dividends".into(), dividends.into());
+    notes.json.insert("unknown_ballots".into(), ballots.into());
+    Ok(notes)
 }
 
 /// The id, or else the last key, by which the ballots know this member.

@@ -46,9 +46,12 @@ impl Door {
     }
 
     fn start(&mut self, options: &str) {
-        self.gateway.take().into_iter().for_each(Running::stop);
         let nodes = self.office.network.devnet.nodes();
-        let api = Vec::from_iter(nodes.iter().map(|it| it.api())).join(",");
+        self.start_before(&Vec::from_iter(nodes.iter().map(|it| it.api())).join(","), options);
+    }
+
+    fn start_before(&mut self, api: &str, options: &str) {
+        self.gateway.take().into_iter().for_each(Running::stop);
         let (fund, url) = (self.treasury.fund, &self.url);
         let listen = url.trim_start_matches("http://");
         let words = format!("gateway --api {api} --treasury {fund} --url {url} --listen {listen}");
@@ -466,6 +469,26 @@ fn payments_go_in_lists_and_take_effect_once_though_a_node_dies_and_one_member_f
 }
 
 #[test]
+fn a_transaction_that_the_node_cannot_read_gets_no_other_in_its_list_refused() {
+    let mut door = Door::open(1, [4, 4]);
+    door.claim("ada");
+    // The node gets this memo as no text, and so as an older node gets a newer form.
+    let older = crate::lenient::spoiling(door.office.network.api(0), b"too new", 0xff);
+    door.start_before(&older, "--rate 100000");
+    let (signer, pass, http) = (door.signer("ada"), door.pass("ada"), http_client());
+    let memos = Vec::from_iter((0..30).map(|it| if it % 10 == 5 { "too new" } else { "bread" }));
+    let pay = |memo: &&str| {
+        let action = Action::transfer(Address([9; 32]), Amount(1), Some(memo.to_string()));
+        json!(JsonTransaction::from(&signer.sign(action).unwrap()))
+    };
+    let (payments, path) = (Vec::from_iter(memos.iter().map(pay)), "/v1/transactions?until=final");
+    let posts = payments.iter().map(|it| ask(&http, &door.url, &pass, path, Some(it)));
+    for (memo, (status, reply)) in memos.iter().zip(block_on(join_all(posts))) {
+        assert_eq!(status, if *memo == "bread" { 200 } else { 400 }, "{reply}");
+    }
+}
+
+#[test]
 fn a_secret_ballot_runs_through_the_gateway_and_only_its_trustees_get_the_record() {
     let mut door = Door::open(1, [4, 4]);
     let (fund, url) = (door.treasury.fund, door.url.clone());
@@ -485,6 +508,17 @@ fn a_secret_ballot_runs_through_the_gateway_and_only_its_trustees_get_the_record
     for (id, choice) in [("ada", "no"), ("ben", "yes")] {
         door.claim(id);
         door.as_member(id, &format!("treasury ballot vote TREASURY --id hall {choice}"));
+    }
+    // A vote for 3 of 12 is beyond a first run's usual units.
+    let names: String = (1..=12).map(|it| format!("Name{it}\n")).collect();
+    std::fs::write(dir.join("names.csv"), format!("candidate\n{names}")).unwrap();
+    let slate = "--candidates names.csv --candidate-count 12 --seats 3";
+    door.board("ballot open", &format!("--id board Whom? --secret agm --by-shares {slate}"));
+    door.as_member("ada", "treasury ballot vote TREASURY --id board Name2");
+    let (own, whole) =
+        (door.as_member("ada", "treasury statement TREASURY"), door.board("statement", "ada"));
+    for part in ["member", "balance", "shares", "dividends", "ballots"] {
+        assert!(!own[part].is_null() && own[part] == whole[part], "{part}: {own}");
     }
     door.board("ballot close", "--id hall");
     door.board("ballot tally", "--id hall");
