@@ -26,7 +26,7 @@ import { OverviewPage } from "./pages/overview.tsx";
 import { ProducersPage } from "./pages/producers.tsx";
 import { TransactionPage } from "./pages/transaction.tsx";
 import { InTreasury, TreasuryPage } from "./pages/treasury.tsx";
-import { Notice, Text } from "./parts/basics.tsx";
+import { Heading, Notice, Text } from "./parts/basics.tsx";
 import { Search } from "./parts/search.tsx";
 import { parseRoute, routes, useHash } from "./routes.ts";
 
@@ -92,10 +92,17 @@ function gatewayPage(
     return within((it) => <BallotPage treasury={it} id={id} spoiled={spoiled} />);
   if (page === "" || page === "member" || (page === "treasury" && subject === fund))
     return within((it, account) => <CooperativePage treasury={it} account={account} />);
+  return <NoSuchPage to={routes.member} words="Go to your account" />;
+}
+
+function NoSuchPage({ to, words }: { to: string; words: string }) {
   return (
-    <Notice tone="bad">
-      There is no such page. <a href={routes.member}>Go to your account</a>.
-    </Notice>
+    <div class="stack">
+      <Heading title="Not found" />
+      <Notice tone="bad">
+        There is no such page. <a href={to}>{words}</a>.
+      </Notice>
+    </div>
   );
 }
 
@@ -160,11 +167,7 @@ function Page({ hash, home }: { hash: string; home: Balance | null }) {
         </InTreasury>
       );
   }
-  return (
-    <Notice tone="bad">
-      There is no such page. <a href={routes.overview}>See the chain</a>.
-    </Notice>
-  );
+  return <NoSuchPage to={routes.overview} words="See the chain" />;
 }
 
 function Console() {
@@ -197,6 +200,7 @@ function Console() {
       </header>
       <main>
         <Banner {...health} />
+        {!chain && !health.trouble && <p class="soft">Loading…</p>}
         {chain && (
           <ChainContext.Provider value={chain}>
             {reader && <Warnings member={reader} isJoining={page === "join"} />}
