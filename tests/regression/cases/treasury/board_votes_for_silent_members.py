@@ -30,4 +30,8 @@ for key, _ in trustees:
     net.run("trustee", "decrypt", treasury, "--id", "mill", key=key)
 shown = net.run(*ballot(treasury, "show", "mill")).stdout
 print(shown)
-verdict('"yes" wins' in shown, "the board's own votes were decrypted beside Ada's", "the board's votes decide nothing")
+verdict(
+    '"yes" wins' in shown,
+    "the board's own votes were decrypted beside Ada's",
+    "the board's votes decide nothing",
+)
