@@ -70,6 +70,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [dividend-rows](dividend-rows.md) | Where are the rows of a past dividend kept? |
 | [lists](lists.md) | How is each member paid an amount of their own? |
 | [elections](elections.md) | How did ballots gain seats, quorums and one vote for each member? |
+| [secret-ballots](secret-ballots.md) | How can votes be counted that nobody can read, and what does that cost? |
 | [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
 | [checking-the-banks-file](checking-the-banks-file.md) | What must be confirmed, spelled and written before the next bank run closes? |

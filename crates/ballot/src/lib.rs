@@ -32,7 +32,7 @@ pub type Ciphertext = [Word; 2];
 
 /// The generator G.
 pub const BASE: Word = RISTRETTO_BASEPOINT_COMPRESSED.0;
-/// The greatest total that the search finds. That takes about a minute.
+/// The greatest total that the search finds. That takes a few minutes.
 pub const MAX_TOTAL: u64 = 1 << 48;
 /// The factor 1.
 pub const ONE: Word = factor_of(1);

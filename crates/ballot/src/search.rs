@@ -11,7 +11,7 @@ use curve25519_dalek::traits::Identity;
 use crate::opening::Part;
 use crate::{Ciphertext, MAX_TOTAL, point, sum};
 
-/// The table then takes about 140 MB.
+/// The table then takes about 200 MB.
 const MAX_BABY_STEPS: u64 = 1 << 22;
 /// Encoding this many points together shares one inversion among them.
 const POINTS_AT_ONCE: usize = 256;

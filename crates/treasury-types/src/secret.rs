@@ -200,7 +200,7 @@ impl SealedTally {
     ///
     /// A board could strike out the other votes, or cast them anew with keys of its own, to read one member's
     /// in the totals. Members do lose keys, so replacements count only once they are half of all votes.
-    pub fn set_aside(&self) -> Option<u64> {
+    pub fn affected_votes(&self) -> Option<u64> {
         let are_many = self.replaced > 0 && 2 * self.replaced >= self.turnout.members;
         (self.struck > 0 || are_many).then_some(self.struck + self.replaced)
     }

@@ -1,10 +1,10 @@
 //! Secret ballots: sealing a vote, a trustee's steps, and the record from which anyone checks a result.
 
 mod fetch;
-mod keepsake;
 mod record;
 mod record_file;
 mod trustee;
+mod trustee_file;
 
 use marrowgate_ballot::keygen::BadKeygen;
 pub use marrowgate_ballot::vote::MAX_CHOICES;
@@ -16,10 +16,10 @@ pub use marrowgate_treasury_types::{
 use marrowgate_types::{Address, Call, Hash};
 
 pub use self::fetch::{fetch_head, fetch_votes};
-pub use self::keepsake::Keepsake;
 pub use self::record::{Anchors, BadRecord, Checker, Head, RecordedVote, Verified};
 pub use self::record_file::{RecordReader, RecordWriter};
 pub use self::trustee::{Trustee, check_code, totals_call};
+pub use self::trustee_file::TrusteeFile;
 use crate::calls::call;
 use crate::reader::view;
 use crate::{BallotRules, Count, Digest, Error, Reader, Treasury, Who, units};
@@ -48,14 +48,14 @@ pub enum SecretError {
         "{0} is not the file with which you joined this meeting, or --key is another: give the right \
          one with --trustee-file"
     )]
-    OtherKeepsake(String),
+    OtherFile(String),
     #[error(
         "your trustee's file {0} is missing: put it back, or name it with --trustee-file. If it is lost, \
          the other trustees must do without you"
     )]
-    NoKeepsake(String),
+    NoFile(String),
     #[error("cannot use your trustee's file {0}: {1}")]
-    Keepsake(String, std::io::Error),
+    File(String, std::io::Error),
     #[error(
         "nothing was sent: you have already answered another {0}, and two answers could expose members' \
          votes. Either the node lies or the chain was rolled back: tell the board"
@@ -67,11 +67,11 @@ pub enum SecretError {
     )]
     UnknownCode(Address),
     #[error(
-        "nothing was sent: the board's changes of members' keys have set aside {set_aside} of the votes that \
+        "nothing was sent: the board's changes of members' keys have affected {affected_votes} of the votes that \
          were cast, and left {left} as they were. A board could do that to read the rest in the totals. Ask \
-         the board why. If you are satisfied, run this again with --set-aside {set_aside}"
+         the board why. If you are satisfied, run this again with --affected-votes {affected_votes}"
     )]
-    SetAside { set_aside: u64, left: u64 },
+    AffectedVotes { affected_votes: u64, left: u64 },
     #[error("the node lacks {0} of the votes that count: ask an archive node")]
     MissingVotes(usize),
     #[error("the trustees' shares give no totals: ask another node")]

@@ -5,7 +5,7 @@ use marrowgate_ballot::opening::Part as Share;
 use marrowgate_ballot::search;
 use marrowgate_types::{Address, Call, ChainId, Hash, SecretKey, encode};
 
-use super::{Keepsake, Meeting, Panel, Round, SealedTally, SecretError, Verified};
+use super::{Meeting, Panel, Round, SealedTally, SecretError, TrusteeFile, Verified};
 use crate::calls::call;
 use crate::{Digest, Part, Reader, Treasury, units};
 
@@ -49,7 +49,7 @@ pub struct Trustee {
     panel: keygen::Panel,
     index: usize,
     secrets: keygen::Trustee,
-    keepsake: Keepsake,
+    own_file: TrusteeFile,
 }
 
 impl Trustee {
@@ -59,7 +59,7 @@ impl Trustee {
         (chain, treasury): (ChainId, Treasury),
         meeting: &Meeting,
         key: &SecretKey,
-        open: impl FnOnce(&str, bool) -> Result<Keepsake, SecretError>,
+        open: impl FnOnce(&str, bool) -> Result<TrusteeFile, SecretError>,
     ) -> Result<Self, SecretError> {
         let index = meeting.panel.trustees.iter().position(|it| *it == key.address());
         let index = index.ok_or(SecretError::NotATrustee(key.address()))?;
@@ -68,12 +68,12 @@ impl Trustee {
         let plain = meeting.panel.id.chars().filter(char::is_ascii_alphanumeric).take(24);
         let name =
             format!("{}-{}", String::from_iter(plain), &Hash(panel.context).to_string()[..8]);
-        let keepsake = open(&name, posted.is_none())?;
-        let secrets = keygen::Trustee::new(panel, index, &keepsake.seed(key))?;
+        let own_file = open(&name, posted.is_none())?;
+        let secrets = keygen::Trustee::new(panel, index, &own_file.seed(key))?;
         if posted.is_some_and(|it| *it != secrets.commitment()) {
-            return Err(SecretError::OtherKeepsake(keepsake.name().into()));
+            return Err(SecretError::OtherFile(own_file.name().into()));
         }
-        Ok(Self { treasury, panel, index, secrets, keepsake })
+        Ok(Self { treasury, panel, index, secrets, own_file })
     }
 
     /// Their index in the panel.
@@ -82,8 +82,8 @@ impl Trustee {
     }
 
     /// Their file.
-    pub fn keepsake(&self) -> &Keepsake {
-        &self.keepsake
+    pub fn file(&self) -> &TrusteeFile {
+        &self.own_file
     }
 
     /// Their next message towards the key, unless that is made or others must post first. The `meeting`
@@ -98,7 +98,7 @@ impl Trustee {
             Round::Deal => {
                 let (deal, shown) =
                     (self.secrets.deal(commitments)?, Hash::of(&encode(&commitments)));
-                self.keepsake.answer_once(
+                self.own_file.answer_once(
                     "set of trustees' commitments",
                     &self.panel.context,
                     shown,
@@ -115,12 +115,12 @@ impl Trustee {
     }
 
     /// Their shares of a tally whose record they have checked. They give none of any other tally of that ballot,
-    /// and none unless they know how many votes were [set aside](SealedTally::set_aside).
+    /// and none unless they know how many votes were [affected](SealedTally::affected_votes).
     pub fn shares_call(
         &mut self,
         meeting: &Meeting,
         tally: &Verified,
-        known_set_aside: Option<u64>,
+        known_affected: Option<u64>,
     ) -> Result<Call, SecretError> {
         let (commitments, deals) = (meeting.posts(Round::Commit), meeting.posts(Round::Deal));
         let (head, sealed) = (tally.head(), tally.sealed());
@@ -130,22 +130,24 @@ impl Trustee {
         {
             return Err(super::BadRecord::OtherBallot.into());
         }
-        if let Some(set_aside) = sealed.set_aside().filter(|&it| Some(it) != known_set_aside) {
+        if let Some(affected_votes) =
+            sealed.affected_votes().filter(|&it| Some(it) != known_affected)
+        {
             let left = sealed.turnout.members.saturating_sub(sealed.replaced);
-            return Err(SecretError::SetAside { set_aside, left });
+            return Err(SecretError::AffectedVotes { affected_votes, left });
         }
         let (statement, id) = (sealed.statement(), &head.opening.id);
         let shares = self.secrets.key_share(commitments, deals)?.decrypt(&statement, sealed.sums());
         let shares = shares.expect("the sums of a checked record are points");
         let ballot = Hash::of(&encode(&(self.panel.context, id)));
-        self.keepsake.answer_once("tally of this ballot", &ballot.0, Hash(statement))?;
+        self.own_file.answer_once("tally of this ballot", &ballot.0, Hash(statement))?;
         let max_units = units::decryption(sealed.sums().len());
         Ok(call(self.treasury.ballots, "post_shares", &(id, shares), max_units))
     }
 }
 
 /// The call that states a ballot's totals, from the `shares` of a threshold of trustees. Finding them
-/// takes up to a minute for each seat, if votes weigh trillions.
+/// takes a few minutes for each seat, if votes weigh trillions.
 pub fn totals_call(
     (chain, treasury): (ChainId, Treasury),
     meeting: &Meeting,

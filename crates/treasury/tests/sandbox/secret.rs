@@ -6,7 +6,7 @@ mod record;
 
 use marrowgate_ballot::{BASE, MAX_TOTAL};
 use marrowgate_ledger::sandbox::Sandbox;
-use marrowgate_treasury::secret::{Keepsake, Panel, Round, Secrecy, SecretError};
+use marrowgate_treasury::secret::{Panel, Round, Secrecy, SecretError, TrusteeFile};
 use marrowgate_treasury::{
     Ballot, BallotAction, BallotRules, Decision, RegisterAction, Summary, Tally, Who, units,
 };
@@ -72,9 +72,9 @@ fn a_trustee_deals_to_one_set_of_commitments_and_only_with_their_own_file() {
     assert!(matches!(again, Err(SecretError::AnsweredOtherwise(_))));
 
     std::fs::remove_file(it.file_of(1)).unwrap();
-    assert!(matches!(it.trustee(1), Err(SecretError::NoKeepsake(_))));
-    Keepsake::open(&it.file_of(1), true).unwrap();
-    assert!(matches!(it.trustee(1), Err(SecretError::OtherKeepsake(_))));
+    assert!(matches!(it.trustee(1), Err(SecretError::NoFile(_))));
+    TrusteeFile::open(&it.file_of(1), true).unwrap();
+    assert!(matches!(it.trustee(1), Err(SecretError::OtherFile(_))));
 }
 
 #[test]
@@ -208,8 +208,8 @@ fn a_trustee_must_know_if_the_board_has_struck_out_votes_or_had_half_cast_anew()
         assert_eq!([sealed.struck, sealed.replaced], [struck as u64, replaced as u64]);
         assert_eq!(it.chain.view::<u64>(it.chain.treasury.ballots, "struck", ID), sealed.struck);
         for stated in [None, Some(9), must_know] {
-            it.known_set_aside = stated;
-            let is_refused = matches!(it.shares_call(0), Err(SecretError::SetAside { .. }));
+            it.known_affected = stated;
+            let is_refused = matches!(it.shares_call(0), Err(SecretError::AffectedVotes { .. }));
             assert_eq!(is_refused, must_know.is_some() && stated != must_know);
         }
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_client::Trusted;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::secret::{
-    Checker, Keepsake, Meeting, Panel, Round, SealedTally, SecretError, Trustee, Verified,
+    Checker, Meeting, Panel, Round, SealedTally, SecretError, Trustee, TrusteeFile, Verified,
     check_code, fetch_head, fetch_votes, totals_call,
 };
 use marrowgate_treasury::{Reader, RegisterAction};
@@ -79,9 +79,9 @@ enum Command {
         id: String,
         #[command(flatten)]
         trust: Trust,
-        /// How many votes the board's changes of keys have set aside. The command says when it needs this
+        /// How many votes the board's changes of keys have affected. The command says when it needs this
         #[arg(long, value_name = "N")]
-        set_aside: Option<u64>,
+        affected_votes: Option<u64>,
     },
 }
 
@@ -188,8 +188,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let reader = Reader::new(&desk.books.client.at(Level::Final), desk.treasury);
     match &args.command {
         Command::Join { id, .. } => join(&desk, &reader, own, id).await,
-        Command::Decrypt { id, trust, set_aside, .. } => {
-            decrypt(&desk, &reader, own, id, trust, *set_aside).await
+        Command::Decrypt { id, trust, affected_votes, .. } => {
+            decrypt(&desk, &reader, own, id, trust, *affected_votes).await
         }
     }
 }
@@ -200,7 +200,7 @@ impl Own {
         let key_file = desk.global.key.as_deref().context("--key is needed")?;
         let open = |name: &str, may_create| {
             let beside_key = || key_file.with_extension(format!("{name}.trustee"));
-            Keepsake::open(&self.trustee_file.clone().unwrap_or_else(beside_key), may_create)
+            TrusteeFile::open(&self.trustee_file.clone().unwrap_or_else(beside_key), may_create)
         };
         Ok(Trustee::new((chain, desk.treasury), meeting, &key, open)?)
     }
@@ -230,7 +230,7 @@ async fn join(desk: &Desk<'_>, reader: &Reader, own: &Own, id: &str) -> anyhow::
     let steps = Vec::from_iter(done.iter().map(|&round| round as u8 + 1));
     notes.text.add_each("you did", steps.iter().map(|it| format!("step {it} of 3")));
     notes.json.insert("steps_taken".into(), steps.into());
-    let file = trustee.keepsake().name();
+    let file = trustee.file().name();
     notes
         .text
         .add("your file", format_args!("{file}: keep a copy. You need it and your key to decrypt"));
@@ -288,7 +288,7 @@ async fn decrypt(
     own: &Own,
     id: &str,
     trust: &Trust,
-    set_aside: Option<u64>,
+    affected_votes: Option<u64>,
 ) -> anyhow::Result<()> {
     let meeting = reader.meeting(&reader.opening(id).await?.secrecy.meeting).await?;
     let (Panel { trustees, threshold, .. }, signer) =
@@ -301,7 +301,7 @@ async fn decrypt(
     if missing(&sealed) > 0 && !sealed.decrypted_by.contains(&(index as u8)) {
         let mut trustee = own.trustee(desk, &meeting).await?;
         let verified = check_record(reader, id, trust).await.context("nothing was decrypted")?;
-        send(desk, trustee.shares_call(&meeting, &verified, set_aside)?).await?;
+        send(desk, trustee.shares_call(&meeting, &verified, affected_votes)?).await?;
         notes.text.add("you did", "check the record, and post your shares");
         sealed = read().await?;
     }

@@ -48,7 +48,7 @@ pub(super) struct Election {
     pub(super) chain: Chain,
     pub(super) rules: BallotRules,
     /// What the trustees state.
-    pub(super) known_set_aside: Option<u64>,
+    pub(super) known_affected: Option<u64>,
     names: Vec<String>,
     folder: tempfile::TempDir,
     seeds: Cell<u64>,
@@ -73,7 +73,7 @@ impl Election {
         Self {
             chain,
             rules: BY_MEMBER,
-            known_set_aside: None,
+            known_affected: None,
             names,
             folder: tempfile::tempdir().unwrap(),
             seeds,
@@ -135,7 +135,7 @@ impl Election {
 
     /// As a new run of their command has them.
     pub(super) fn trustee(&self, at: usize) -> Result<Trustee, SecretError> {
-        let open = |_: &str, may_create| Keepsake::open(&self.file_of(at), may_create);
+        let open = |_: &str, may_create| TrusteeFile::open(&self.file_of(at), may_create);
         Trustee::new(self.place(), &self.meeting(), &key_of(at), open)
     }
 
@@ -275,11 +275,7 @@ impl Election {
     }
 
     pub(super) fn shares_call(&self, at: usize) -> Result<Call, SecretError> {
-        self.trustee(at)?.shares_call(
-            &self.meeting(),
-            &self.record().check()?,
-            self.known_set_aside,
-        )
+        self.trustee(at)?.shares_call(&self.meeting(), &self.record().check()?, self.known_affected)
     }
 
     pub(super) fn decrypt(&mut self, at: usize) {

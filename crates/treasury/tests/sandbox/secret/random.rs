@@ -108,7 +108,7 @@ fn hold_election(seed: u64) {
     );
     campaign(&mut it, &mut people, choices.into(), random);
     tally(&mut it, random);
-    it.known_set_aside = it.sealed().set_aside();
+    it.known_affected = it.sealed().affected_votes();
     for at in shuffled(0..trustees, random).into_iter().take(threshold) {
         assert_eq!(it.result(), None);
         it.decrypt(at);

@@ -20,21 +20,21 @@ const MAX_BYTES: u64 = 1 << 20;
 
 /// The open file, which no other process can open meanwhile.
 #[derive(Debug)]
-pub struct Keepsake {
+pub struct TrusteeFile {
     name: String,
     file: File,
     lines: Vec<(String, Hash)>,
 }
 
-impl Keepsake {
+impl TrusteeFile {
     /// Opens the file. If it is missing and `may_create`, it makes it.
     pub fn open(path: &Path, may_create: bool) -> Result<Self, SecretError> {
         let name = path.display().to_string();
         match Self::load(path, may_create) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && !may_create => {
-                Err(SecretError::NoKeepsake(name))
+                Err(SecretError::NoFile(name))
             }
-            loaded => loaded.map_err(|error| SecretError::Keepsake(name, error)),
+            loaded => loaded.map_err(|error| SecretError::File(name, error)),
         }
     }
 
@@ -53,14 +53,14 @@ impl Keepsake {
             return Err(io::ErrorKind::NotFound.into());
         }
         file.set_len(whole.len() as u64)?;
-        let mut keepsake = Self { name: path.display().to_string(), file, lines };
-        if keepsake.lines.is_empty() {
-            keepsake.append(SALT.into(), Hash(random()))?;
+        let mut own_file = Self { name: path.display().to_string(), file, lines };
+        if own_file.lines.is_empty() {
+            own_file.append(SALT.into(), Hash(random()))?;
         }
         // An earlier run may have died before it had synced.
-        keepsake.file.sync_all()?;
+        own_file.file.sync_all()?;
         File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
-        Ok(keepsake)
+        Ok(own_file)
     }
 
     fn append(&mut self, name: String, value: Hash) -> io::Result<()> {
@@ -89,9 +89,9 @@ impl Keepsake {
         match self.lines.iter().find(|(name, _)| *name == subject) {
             Some(&(_, earlier)) if earlier == shown => Ok(()),
             Some(_) => Err(SecretError::AnsweredOtherwise(what)),
-            None => self
-                .append(subject, shown)
-                .map_err(|it| SecretError::Keepsake(self.name.clone(), it)),
+            None => {
+                self.append(subject, shown).map_err(|it| SecretError::File(self.name.clone(), it))
+            }
         }
     }
 }
@@ -112,20 +112,20 @@ mod tests {
     fn a_crash_at_any_byte_keeps_every_whole_line_and_the_file_usable() {
         let folder = tempfile::tempdir().unwrap();
         let (path, key) = (folder.path().join("mine.trustee"), SecretKey::from_seed([1; 32]));
-        let mut keepsake = Keepsake::open(&path, true).unwrap();
-        keepsake.answer_once("tally", &[2; 32], Hash([3; 32])).unwrap();
-        let (seed, bytes) = (keepsake.seed(&key), std::fs::read(&path).unwrap());
-        drop(keepsake);
+        let mut own_file = TrusteeFile::open(&path, true).unwrap();
+        own_file.answer_once("tally", &[2; 32], Hash([3; 32])).unwrap();
+        let (seed, bytes) = (own_file.seed(&key), std::fs::read(&path).unwrap());
+        drop(own_file);
         for cut in 0..=bytes.len() {
             std::fs::write(&path, &bytes[..cut]).unwrap();
             let has_salt = bytes[..cut].contains(&b'\n');
-            assert_eq!(Keepsake::open(&path, false).is_ok(), has_salt);
-            let mut keepsake = Keepsake::open(&path, true).unwrap();
-            assert_eq!(keepsake.seed(&key) == seed, has_salt);
-            let other = keepsake.answer_once("tally", &[2; 32], Hash([4; 32]));
+            assert_eq!(TrusteeFile::open(&path, false).is_ok(), has_salt);
+            let mut own_file = TrusteeFile::open(&path, true).unwrap();
+            assert_eq!(own_file.seed(&key) == seed, has_salt);
+            let other = own_file.answer_once("tally", &[2; 32], Hash([4; 32]));
             assert_eq!(other.is_err(), cut == bytes.len());
-            drop(keepsake);
-            Keepsake::open(&path, false).unwrap();
+            drop(own_file);
+            TrusteeFile::open(&path, false).unwrap();
         }
     }
 
@@ -135,7 +135,7 @@ mod tests {
         let path = folder.path().join("key.json");
         for text in ["{\"seed\": 1}", "one\ntwo\n", "marrowgate-trustee-1 00\n"] {
             std::fs::write(&path, text).unwrap();
-            assert!(matches!(Keepsake::open(&path, true), Err(SecretError::Keepsake(..))));
+            assert!(matches!(TrusteeFile::open(&path, true), Err(SecretError::File(..))));
             assert_eq!(std::fs::read_to_string(&path).unwrap(), text);
         }
     }
