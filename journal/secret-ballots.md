@@ -68,7 +68,7 @@ those cores**, at a load of 28 to 88 on 32. So the times are rough, and nothing 
 | `verify`; its processor time | 92 s; 137 s | 15 s; 20 s | 16 s; 51 s | 120 s for the first |
 
 All that was required is met, and **the aim of twice those rates is missed**. Votes were sent as fast as the node took them, so 60,000 stood in the contract's line, and the transfers' waits were not measured.
-A contract's calls run one after another, so a second core does not help. Checking proofs ahead of their block, as signatures are, would be the next step.
+Four producers took 1,190 a second in a run of 30,000. That the rate hardly moved with the load suggests that a block's effort sets it, and not the processor, but this was not looked into.
 
 In Chromium slowed six times, the largest vote, for up to 39 of 40, took 0.32 and 0.52 s from the tap to its tracker, of 1 s allowed. The prover has 116 KB, and 62 KB compressed. No phone was measured.
 Finding a total just under 2^40 took 3.3 s, and under 2^48 it took 154 s and 210 MB.

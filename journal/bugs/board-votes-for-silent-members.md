@@ -6,4 +6,6 @@
 
 **Open.** The tally could count every vote whose key is not its row's in the roll.
 
+**Fix.** The tally counts every vote that was cast with another key than the roll has, whether or not one stood. Trustees are stopped once those are half of all votes. Fewer are only shown, since members do lose keys.
+
 **Test.** [`treasury/board_votes_for_silent_members`](../../tests/regression/cases/treasury/board_votes_for_silent_members.py).

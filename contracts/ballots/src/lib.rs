@@ -205,10 +205,9 @@ mod methods {
     #[call(max_input = MAX_SECRET_BYTES, max_units = 12_000)]
     fn cast_secret(ballot: String, vote: Vec<u8>, replaces: Vec<u64>) {
         let poll = Poll::for_vote(&ballot);
-        let (row, is_anothers) =
-            votes::record(&poll.roll(&ballot), Vec::new(), Replaces::Named(replaces));
+        let row = votes::record(&poll.roll(&ballot), Vec::new(), Replaces::Named(replaces));
         secret::keep((&ballot, poll.number), poll.seats_and_choices(), &row, vote);
-        if is_anothers {
+        if context().caller != row.0 {
             secret::REPLACED.insert(&(poll.number, row.0), &());
         }
     }

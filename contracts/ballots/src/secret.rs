@@ -21,7 +21,7 @@ pub(crate) const SECRETS: Map<String, SecretBallot> = Map::new(b'%');
 /// By the ballot's number and the member's address in its roll: their vote, and its ciphertexts.
 #[collection]
 const CAST: Map<(u32, Address), (CastVote, Vec<u8>)> = Map::new(b'&');
-/// The rows of those in which one key's vote has replaced another's.
+/// The rows for which another key has voted than the one in the roll.
 #[collection]
 pub(crate) const REPLACED: Map<(u32, Address), ()> = Map::new(b',');
 #[collection]
@@ -54,8 +54,9 @@ pub(crate) fn prepare(opening: &Opening) -> SecretBallot {
     require!(choices <= MAX_CHOICES.into(), "a secret ballot has at most {MAX_CHOICES} choices");
     require!(usize::from(rules.seats) <= choices, "there are more seats than choices");
     if rules.by_shares {
+        // A coarser unit would leave only the largest holders' votes in the totals.
         let least = roll.shares.div_ceil(MAX_TOTAL.into()).max(1) as u64;
-        require!(secrecy.vote_unit >= least, "these shares need a --vote-unit of {least} or more");
+        require!(secrecy.vote_unit == least, "these shares need a --vote-unit of {least}");
     } else {
         require!(secrecy.vote_unit == 1, "only a vote by shares has a vote unit");
     }

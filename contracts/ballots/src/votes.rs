@@ -125,8 +125,8 @@ pub(crate) fn any(ballot: u32) -> bool {
     VOTES.heads::<u8>().iter_under(&ballot).next().is_some()
 }
 
-/// Records the caller's vote, and gives their row and whether another key had voted for it.
-pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) -> (Seat, bool) {
+/// Records the caller's vote, and gives their row.
+pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) -> Seat {
     let (choice, marks) = match marks[..] {
         [only] if usize::from(only) < MAX_CHOICES => (only as u8, Added(None)),
         [] => (ABSTAINS, Added(None)),
@@ -134,9 +134,7 @@ pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) -> (Seat,
     };
     let (voter, context, origin) = (roll.caller(), context(), origin());
     let [key_start, key_end] = ends_of(&context.caller);
-    let last = of(roll, &voter);
-    let is_anothers = last.as_ref().is_some_and(|it| !it.may_be_by(&context.caller));
-    let last = last.filter(|_| !is_anothers);
+    let last = of(roll, &voter).filter(|it| it.may_be_by(&context.caller));
     let last_ms = last.as_ref().and_then(|it| it.cast.0).map_or(0, |cast| cast.time_ms);
     let (may_replace, time_ms) = match replaces {
         Replaces::Named(nonces) => (last.is_none_or(|it| nonces.contains(&it.name().nonce)), 0),
@@ -153,7 +151,7 @@ pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) -> (Seat,
     let name = Added(Some(LastVote { nonce: origin.nonce, held_height: origin.held_height }));
     let key_end = Added(Some(key_end));
     VOTES.insert(&(roll.ballot, voter.0), &Vote { choice, cast, name, marks, key_end });
-    (voter, is_anothers)
+    voter
 }
 
 /// The votes by choice, the turnout and the abstentions. This loop may span hundreds of blocks.

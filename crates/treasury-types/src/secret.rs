@@ -185,7 +185,7 @@ pub struct SealedTally {
     pub totals: Vec<u64>,
     /// How many votes it has left out, because the board had corrected their keys.
     pub struck: u64,
-    /// How many of its votes took the place of another key's.
+    /// How many of its votes are of members who voted with a key that they got after the record date.
     pub replaced: u64,
 }
 
@@ -198,8 +198,8 @@ impl SealedTally {
 
     /// How many members' votes have gone through the board's changes of keys, if a trustee must know.
     ///
-    /// A board could strike out the other votes, or cast them anew with keys of its own, to read one member's
-    /// in the totals. Members do lose keys, so replacements count only once they are half of all votes.
+    /// A board could strike out the other votes, or cast them with keys of its own, to read one member's
+    /// in the totals. Members do lose keys, so new keys count only once they are half of all votes.
     pub fn affected_votes(&self) -> Option<u64> {
         let are_many = self.replaced > 0 && 2 * self.replaced >= self.turnout.members;
         (self.struck > 0 || are_many).then_some(self.struck + self.replaced)

@@ -51,7 +51,7 @@ pub enum SecretError {
     OtherFile(String),
     #[error(
         "your trustee's file {0} is missing: put it back, or name it with --trustee-file. If it is lost, \
-         the other trustees must do without you"
+         the other trustees must do without you, or the board must appoint a new meeting if the key is not made yet"
     )]
     NoFile(String),
     #[error("cannot use your trustee's file {0}: {1}")]

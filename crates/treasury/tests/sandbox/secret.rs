@@ -83,6 +83,7 @@ fn only_a_ballot_that_can_be_decrypted_opens_and_its_secrecy_is_part_of_it() {
     let mut it = Election::with_key(&all, 2, 2);
     for (choices, rules, unit, why) in [
         (2, BallotRules::PLAIN, 2, "--vote-unit of 3"),
+        (2, BallotRules::PLAIN, 4, "--vote-unit of 3"),
         (2, BallotRules::PLAIN, 0, "--vote-unit of 3"),
         (2, BY_MEMBER, 2, "only a vote by shares"),
         (41, BY_MEMBER, 1, "at most 40"),
@@ -192,7 +193,8 @@ fn a_trustee_must_know_if_the_board_has_struck_out_votes_or_had_half_cast_anew()
     {
         let mut it = Election::with_key(&all, 2, 2);
         it.open(2, BY_MEMBER, 1);
-        all.iter().for_each(|member| (0..2).for_each(|mark| it.vote(member.address, &[mark])));
+        // The first has not voted before their key changes.
+        all[1..].iter().for_each(|member| (0..2).for_each(|mark| it.vote(member.address, &[mark])));
         for (at, member) in all.iter().enumerate().take(struck + replaced) {
             // Each is cast anew first, and a vote that is struck out as well counts once.
             let key = Sandbox::user(100 + at as u64);

@@ -98,7 +98,8 @@ struct Counting {
     /// Keep the votes secret. The trustees of this meeting decrypt only the totals
     #[arg(long, value_name = "MEETING")]
     secret: Option<String>,
-    /// In a secret ballot by shares, count shares in whole lots of this many. Over 2^48 shares need it
+    /// In a secret ballot by shares, count shares in whole lots of this many. Only over 2^48 shares need it,
+    /// and the refusal gives the number
     #[arg(long, value_name = "N", requires_all = ["secret", "by_shares"])]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     vote_unit: Option<u64>,

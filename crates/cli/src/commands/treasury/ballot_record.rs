@@ -105,7 +105,6 @@ pub(super) fn verify(args: &Verify, global: &Global) -> anyhow::Result<()> {
         Poll::of_record(&verified)
             .facts(verified.outcome().map(|it| it.0), verified.sealed().struck),
     );
-    notes.add("votes", verified.sealed().turnout.members);
     if let Some(tracker) = args.tracker {
         notes.text.add("tracker", format_args!("{tracker} was counted"));
         notes.json.insert("tracker".into(), tracker.to_string().into());

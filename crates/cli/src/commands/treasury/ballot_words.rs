@@ -51,10 +51,13 @@ impl Secret {
             notes.text.add_each("decrypted by", by.clone());
             notes.json.insert("decrypted_by".into(), json!(Vec::from_iter(by)));
             notes.json.insert("trustees_needed".into(), panel.threshold.into());
-            let replaced =
-                format!("{} of the votes, by a new key of their member", sealed.replaced);
-            notes.text.add_each("cast anew", (sealed.replaced > 0).then_some(replaced));
+            let replaced = format!(
+                "{} of the votes were cast with a key that the board gave after the record date",
+                sealed.replaced
+            );
+            notes.text.add_each("new keys", (sealed.replaced > 0).then_some(replaced));
             notes.json.insert("replaced".into(), sealed.replaced.into());
+            notes.add("votes", sealed.turnout.members);
             notes.add("fingerprint", Hash(sealed.statement()).to_string());
         }
     }

@@ -96,7 +96,9 @@ fn hold_election(seed: u64) {
         [1, 100][usize::from(by_shares && seed.is_multiple_of(5))],
     );
 
-    let all = Vec::from_iter(people.iter().map(|it| member(&it.id, it.key, it.shares)));
+    let mut all = Vec::from_iter(people.iter().map(|it| member(&it.id, it.key, it.shares)));
+    // This one never votes, and makes that unit necessary.
+    all.push(member("whale", STRANGER, (unit - 1) * marrowgate_ballot::MAX_TOTAL));
     let mut it = Election::appointed(&all, trustees, threshold as u8);
     while it.meeting().round().is_some() {
         it.take_turn(random.random_range(0..trustees));
