@@ -376,6 +376,8 @@ fn a_pass_works_only_in_its_time_at_its_gateway_and_while_its_key_is_the_account
     std::thread::sleep(Duration::from_millis(1_500));
     assert_eq!(status(&brief, ada), 403);
 
+    door.board("bank offer", "--currency EUR");
+    door.as_member("ada", "treasury cash-out TREASURY 2");
     door.as_member("ada", &format!("account add-key {}", door.office.address("member")));
     door.as_member("ada", &format!("account drop-key {}", door.office.address("ada")));
     let kept = door.pass_at(&door.url, ada, "member", 600_000);
@@ -387,6 +389,12 @@ fn a_pass_works_only_in_its_time_at_its_gateway_and_while_its_key_is_the_account
         door.ask(&good, "/v1/transactions", Some(&json!(JsonTransaction::from(&sent.unwrap()))))
     });
     assert_eq!((replies[0].0, &replies[0]), (403, &replies[1]));
+    // Nor which cash-outs are the account's.
+    let replies = [0, 1, 2].map(|number| {
+        let sent = door.signer("ada").sign(Action::Call(door.treasury.cancel_cash_out(number)));
+        door.ask(&good, "/v1/transactions", Some(&json!(JsonTransaction::from(&sent.unwrap()))))
+    });
+    assert!(replies.iter().all(|it| *it == replies[0]), "{replies:?}");
 
     // The old account's key may be a thief's, so it learns nothing of the new one.
     let statement = || {
@@ -520,18 +528,19 @@ fn a_secret_ballot_runs_through_the_gateway_and_only_its_trustees_get_the_record
     for part in ["member", "balance", "shares", "dividends", "ballots"] {
         assert!(!own[part].is_null() && own[part] == whole[part], "{part}: {own}");
     }
-    door.board("ballot close", "--id hall");
-    door.board("ballot tally", "--id hall");
-    let decrypt = format!("trustee decrypt {fund} --id hall");
-    assert!(support::refusal(dir, &words("bob", &decrypt)).contains("give --genesis"));
-    for key in ["ann", "bob"] {
-        support::json(dir, &words(key, &format!("{decrypt} --genesis genesis.json")));
+    door.as_member("ben", "treasury ballot vote TREASURY --id board Name2 Name7");
+    for ballot in ["--id hall", "--id board"] {
+        door.board("ballot close", ballot);
+        door.board("ballot tally", ballot);
+        let decrypt = format!("trustee decrypt {fund} {ballot}");
+        assert!(support::refusal(dir, &words("bob", &decrypt)).contains("give --genesis"));
+        for key in ["ann", "bob"] {
+            support::json(dir, &words(key, &format!("{decrypt} --genesis genesis.json")));
+        }
+        let shown = door.as_member("ada", &format!("treasury ballot show TREASURY {ballot}"));
+        let tally = &shown["tally"];
+        assert!(!tally.is_null() && *tally == door.board("ballot show", ballot)["tally"]);
     }
-    let shown = door.as_member("ada", "treasury ballot show TREASURY --id hall");
-    assert!(
-        !shown["tally"].is_null()
-            && shown["tally"] == door.board("ballot show", "--id hall")["tally"]
-    );
 
     let export = words("bob", &format!("treasury ballot export {fund} --id hall"));
     std::fs::write(dir.join("record"), Ran::success(&mut command(dir, &export)).out).unwrap();
