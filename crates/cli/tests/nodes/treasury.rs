@@ -428,7 +428,14 @@ fn an_older_sheet_cannot_undo_a_move_but_another_move_can() {
     office.run("ann", &format!("treasury dividend {treasury} 10 --id q1"));
     assert_eq!([lost, members[2].address].map(|it| office.balance(it).0), [0, 3_000_000]);
 
-    move_to(lost);
+    for verb in ["move", "rekey"] {
+        office.refuses(
+            "ann",
+            &format!("treasury {verb} {treasury} m00002 {lost}"),
+            "add --not-lost",
+        );
+    }
+    office.run("ann", &format!("treasury rekey {treasury} m00002 {lost} --not-lost"));
     office.refuses("ann", &import, &format!("has the address {lost}"));
     members[2].address = lost;
     office.write_sheet(&members);

@@ -16,7 +16,7 @@ treasury = net.treasury(sheet([("m", first, 1), ("n", someone("n"), 1)]))["treas
 
 
 def propose(member: str, to: str) -> str:
-    return str(net.json("treasury", "move", treasury, member, to, key=ann)["proposal"])
+    return str(net.json("treasury", "move", treasury, member, to, "--not-lost", key=ann)["proposal"])
 
 
 for to in [second] if CONTROL else [second, first, second]:

@@ -18,7 +18,7 @@ treasury = net.treasury(sheet([("ada", old, 10), ("ben", bens, 10)]))["treasury"
 net.json("treasury", "bank", "offer", treasury, "--currency", "EUR")
 net.json("treasury", "move", treasury, "ben", adas)
 net.json("treasury", "cash-out", treasury, 300, key=key)
-net.json("treasury", "move", treasury, "ben", bens)
+net.json("treasury", "move", treasury, "ben", bens, "--not-lost")
 net.json("treasury", "move", treasury, "ada", adas)
 reference = capture(r"([0-9A-F]{8}-1)\b", net.run("treasury", "bank", "list", treasury).stdout)
 if not CONTROL:

@@ -38,7 +38,7 @@ def interrupted(*words: object) -> str:
 
 
 mistake = interrupted("move", treasury, "ann", wrong)
-undo = net.run("treasury", "move", treasury, "ann", ann)
+undo = net.run("treasury", "move", treasury, "ann", ann, "--not-lost")
 net.ended(mistake)
 net.json("treasury", "dividend", treasury, 100, "--id", "Q1")
 say("ann has", net.balance(ann) // 10**6, "coins, and the stranger", net.balance(wrong) // 10**6)

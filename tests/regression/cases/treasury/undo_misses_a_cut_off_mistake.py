@@ -25,7 +25,7 @@ def heal() -> None:
 
 if CONTROL:
     heal()
-decision = net.json("treasury", "move", treasury, "ann", ann)["decision"]
+decision = net.json("treasury", "move", treasury, "ann", ann, "--not-lost")["decision"]
 heal()
 net.json("treasury", "dividend", treasury, 100, "--id", "Q1")
 say(f"the undo said {decision}; ann has", net.balance(ann), "and the stranger", net.balance(wrong))

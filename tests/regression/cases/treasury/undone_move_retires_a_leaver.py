@@ -15,7 +15,7 @@ coop.do("bank offer", "--currency", "EUR")
 coop.do("import", file("today.csv", "member,shares\n1001,remove\n"), "--changes")
 
 coop.run("move", 1002, someone("nobody") if CONTROL else adas)
-coop.do("move", 1002, bens)
+coop.do("move", 1002, bens, "--not-lost")
 
 refund = file("refund.csv", "member,amount\n1001,5\n")
 tries = [

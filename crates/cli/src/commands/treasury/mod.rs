@@ -108,7 +108,7 @@ enum Command {
     Correct(restate::Correct),
     /// Bring back a member who has left
     Readmit(restate::Readmit),
-    /// The same as `rekey` for one member. An earlier address of theirs undoes that, as `correct` does
+    /// The same as `rekey`, for one member
     Move(restate::Move),
     /// Move shares from one member to another
     MoveShares(changes::MoveShares),

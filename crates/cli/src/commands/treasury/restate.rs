@@ -49,15 +49,23 @@ pub(super) struct Rekey {
     #[command(flatten)]
     rows: Rows,
     /// Each address was a key of that member and is lost. They keep their present one, which its cash-outs follow
-    #[arg(long)]
+    #[arg(long, conflicts_with = "not_lost")]
     lost: bool,
+    #[command(flatten)]
+    retired: Retired,
 }
 
 #[derive(clap::Args)]
 pub(super) struct Correct {
     #[command(flatten)]
     rows: Rows,
-    /// Each retired address among them was retired by mistake: that member has its key, and nobody else does
+    #[command(flatten)]
+    retired: Retired,
+}
+
+#[derive(clap::Args)]
+struct Retired {
+    /// Each retired address that is given was retired by mistake: that member has its key, and nobody else does
     #[arg(long)]
     not_lost: bool,
 }
@@ -68,11 +76,12 @@ pub(super) struct Move {
     send: SendArgs,
     /// The member's id
     member: String,
-    /// Their new address, `new` for a new account, or an earlier address to undo a move. Money at the
-    /// old one stays there
+    /// Their new address, or `new` for a new account. Money at the old one stays there
     address: String,
     #[command(flatten)]
     despite: Despite,
+    #[command(flatten)]
+    retired: Retired,
 }
 
 #[derive(clap::Args)]
@@ -96,28 +105,30 @@ pub(super) struct Readmit {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reason {
     Rename,
-    Rekey,
+    /// The member's own retired address undoes that, as a correction.
+    Rekey {
+        not_lost: bool,
+    },
     Lose,
     Correct {
         not_lost: bool,
     },
-    /// As `Rekey`, but the member's own retired address undoes that.
-    Move,
 }
 
-pub(super) async fn rekey(Rekey { rows, lost }: Rekey, global: &Global) -> anyhow::Result<()> {
-    run(rows, if lost { Reason::Lose } else { Reason::Rekey }, global).await
+pub(super) async fn rekey(args: Rekey, global: &Global) -> anyhow::Result<()> {
+    let Rekey { rows, lost, retired: Retired { not_lost } } = args;
+    run(rows, if lost { Reason::Lose } else { Reason::Rekey { not_lost } }, global).await
 }
 
 pub(super) async fn correct(
-    Correct { rows, not_lost }: Correct,
+    Correct { rows, retired: Retired { not_lost } }: Correct,
     global: &Global,
 ) -> anyhow::Result<()> {
     run(rows, Reason::Correct { not_lost }, global).await
 }
 
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
-    let Move { send, member, address, despite } = args;
+    let Move { send, member, address, despite, retired: Retired { not_lost } } = args;
     let rows = Rows {
         send,
         words: vec![member, address],
@@ -126,7 +137,7 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
         dry_run: false,
         despite,
     };
-    run(rows, Reason::Move, global).await
+    run(rows, Reason::Rekey { not_lost }, global).await
 }
 
 impl Rows {
@@ -157,17 +168,14 @@ pub(super) async fn run(args: Rows, reason: Reason, global: &Global) -> anyhow::
     let (pairs, desk) = (args.read()?, args.send.open(global).await?);
     let most = match reason {
         Reason::Lose => MAX_AMENDMENTS,
-        Reason::Correct { .. } => units::MAX_CORRECTIONS,
+        Reason::Correct { .. } | Reason::Rekey { not_lost: true } => units::MAX_CORRECTIONS,
         _ => MAX_BATCH_CHANGES,
     };
     ensure!(pairs.len() <= most, "nothing was sent: give at most {most} members at a time");
     let books = &desk.books;
     let mut planner =
         Planner { books, reason, is_current: is_current(books).await?, accounts: None };
-    ensure!(
-        planner.is_current || matches!(reason, Reason::Rekey | Reason::Move),
-        "{NEEDS_RULES_6}"
-    );
+    ensure!(planner.is_current || matches!(reason, Reason::Rekey { .. }), "{NEEDS_RULES_6}");
     let is_current = planner.is_current;
     let replan = async || Planner { books, reason, is_current, accounts: None }.plan(&pairs).await;
     let report_if_so = async || {
@@ -282,7 +290,8 @@ impl Planner<'_> {
             ensure!(is_present, "{}: it may mean {:?}, so write that", missing(), member.id);
             plan.changes.push(change);
         }
-        if self.reason == (Reason::Correct { not_lost: false }) {
+        if let Reason::Rekey { not_lost: false } | Reason::Correct { not_lost: false } = self.reason
+        {
             self.refuse_retired(&plan.changes).await?;
         }
         // Officers who list the same members in another order approve the same proposal.
@@ -292,7 +301,9 @@ impl Planner<'_> {
 
     /// It names every retired address, because one `--not-lost` answers for them all.
     async fn refuse_retired(&self, changes: &[Change]) -> anyhow::Result<()> {
-        let lookups = changes.iter().filter_map(Change::arrival).map(async |(id, address)| {
+        // The register itself refuses a plain move to a retired address.
+        let returns = changes.iter().filter(|it| !matches!(it, Change::Move { .. }));
+        let lookups = returns.filter_map(Change::arrival).map(async |(id, address)| {
             let left = self.books.reader.identity(&Who::Address(address)).await?.and_then(|it| it.left);
             anyhow::Ok(left.is_some_and(Cause::retires).then(|| {
                 format!(
@@ -303,7 +314,10 @@ impl Planner<'_> {
         });
         let found: Vec<_> = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         let doubts = String::from_iter(found.into_iter().flatten());
-        ensure!(doubts.is_empty(), "nothing was sent: {doubts}If all that is so, add --not-lost");
+        ensure!(
+            doubts.is_empty(),
+            "nothing was sent: {doubts}If all that is so, and the present address was a mistake, add --not-lost"
+        );
         Ok(())
     }
 
@@ -353,7 +367,6 @@ impl Planner<'_> {
             _ => Some(match reader.identity(&Who::Address(address)).await? {
                 Some(Identity { number: last, left: Some(cause), .. })
                     if cause.retires()
-                        && self.reason == Reason::Move
                         && (!self.is_current
                             || last == number
                                 && reader.stated(address).await? != Some(Stated::BroughtBack)) =>

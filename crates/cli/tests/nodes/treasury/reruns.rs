@@ -198,7 +198,7 @@ fn a_lapsed_proposal_is_not_called_done_because_the_same_was_done_earlier() {
     let (office, members) = (Office::open(), members(2));
     let treasury = office.create(&members);
     pair(&office, treasury);
-    let moving = |id, to: Address| format!("treasury move {treasury} {id} {to}");
+    let moving = |id, to: Address| format!("treasury move {treasury} {id} {to} --not-lost");
     let make = |words: &str| office.run("bob", &(approval_of(&office, treasury, words) + " --yes"));
     let (there, back) = (office.address("member"), members[1].address);
     let [away, home] = [there, back].map(|to| moving("m00001", to));
@@ -217,8 +217,8 @@ fn nor_is_one_that_was_revoked_or_that_a_change_of_officers_ended() {
     pair(&office, treasury);
     let make = |words: &str| office.run("bob", &(approval_of(&office, treasury, words) + " --yes"));
     let [ann, bob, there] = ["ann", "bob", "member"].map(|key| office.address(key));
-    let [away, home] =
-        [there, members[1].address].map(|to| format!("treasury move {treasury} m00001 {to}"));
+    let [away, home] = [there, members[1].address]
+        .map(|to| format!("treasury move {treasury} m00001 {to} --not-lost"));
     for words in [&away, &home, &away, &home] {
         make(words);
     }
@@ -350,7 +350,7 @@ fn an_undo_that_comes_before_its_mistake_has_landed_still_undoes_it() {
     let move_to = |address| format!("treasury move {treasury} m00000 {address}");
     office.run("ann", &move_to(right));
     let mistake = office.start("ann", &move_to(wrong));
-    office.run("ann", &move_to(right));
+    office.run("ann", &(move_to(right) + " --not-lost"));
     office.until(mistake, "succeeded");
     let reader = block_on(Reader::open(&office.network.client(0).at(Level::Confirmed), treasury));
     let member = block_on(reader.unwrap().member(&Who::Id("m00000".into()))).unwrap();
