@@ -96,3 +96,13 @@ plant leavers-floor machine/handover.rs '/self.record.floor = /d' \
     model a_leaver_takes_no_block 'a vote by a producer'
 plant unseated-votes rules.rs 's/ && has_seat(round)/ \&\& (has_seat(round) || true)/' \
     model a_newcomer_without_locks 'panicked'
+
+# Vouching for blocks that have not been run.
+plant vouched-unlogged rules.rs 's/ && self.chain.may_vouch(block)//' \
+    model laggards_undo_no_confirmed 'it vouches for what it has not logged'
+plant vouched-in-handover rules.rs 's/is_settled && //' \
+    model nobody_vouches_in 'it vouches in a handover'
+plant vouched-against-own-root rules.rs 's/=> block == \*wanted,/=> block.hash == wanted.hash,/' \
+    model a_byzantine_majority 'a vote against its own root'
+plant vouched-on-too-few certified.rs '/Phase::Prepare if/,/}/s/committee.majority()/& - 1/' \
+    model fewer_than_a_majority 'a false root is certified'

@@ -65,6 +65,12 @@ pub trait Chain {
     /// How far the caller has got with a block.
     fn holding(&self, block: BlockHash) -> Holding;
 
+    /// Whether a block that is [`Holding::Executing`] may get votes on a majority's word for its root. It, its
+    /// batches and its ancestors must be synced, and the caller must stop if it later finds another root.
+    fn may_vouch(&self, _block: &BlockRef) -> bool {
+        false
+    }
+
     /// Whether `ancestor` is `block` or one of its ancestors, or `None` if that is unknown.
     ///
     /// `None` is always safe. Progress needs an answer whenever `block` is held and `ancestor` is

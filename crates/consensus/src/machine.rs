@@ -94,6 +94,8 @@ pub struct Consensus {
     favourite: Option<BlockRef>,
     /// When it last voted.
     voted_at: Ms,
+    /// Since when its last vote has been for a block that it has yet to run.
+    vouching_since: Option<Ms>,
 
     due: Due,
     /// The blocks fetched since `due.fetch` was set.
@@ -141,6 +143,7 @@ impl Consensus {
             doubts_chain: false,
             favourite: None,
             voted_at: 0,
+            vouching_since: None,
             due: Due::default(),
             fetching: Vec::new(),
             settled: false,
@@ -180,7 +183,8 @@ impl Consensus {
         self.follow_slots(chain);
         let tip = chain.holding(self.tip().hash);
         self.end_recovery(tip);
-        self.assess_readiness(tip);
+        let is_far_behind = self.has_long_vouched(chain);
+        self.assess_readiness(tip, is_far_behind);
         self.enter_if_asked();
         self.announce();
         self.vote(chain);
@@ -276,9 +280,18 @@ impl Consensus {
         self.clock.ms + ms
     }
 
-    fn assess_readiness(&mut self, tip: Holding) {
+    /// Whether its votes have been ahead of its execution for half a slot. They then hide from the others
+    /// that it could not propose in time.
+    fn has_long_vouched(&mut self, chain: &impl Chain) -> bool {
+        let last = self.record.last_vote.filter(|it| chain.may_vouch(&it.block));
+        self.vouching_since = last.map(|_| self.vouching_since.unwrap_or(self.voted_at));
+        self.vouching_since.is_some_and(|since| self.reached(since + self.timing.slot_ms / 2))
+    }
+
+    fn assess_readiness(&mut self, tip: Holding, is_far_behind: bool) {
         let readiness = match (self.standing(), tip) {
             (Standing::Voting, Holding::Missing) => Readiness::CatchingUp,
+            (Standing::Voting, _) if is_far_behind => Readiness::CatchingUp,
             (Standing::Voting, _) => Readiness::Ready,
             _ if self.record.behind && self.restart.hindrance(&self.record).is_some() => {
                 Readiness::Forgetful

@@ -9,6 +9,9 @@
 //! 4. *Finalize* an anchor. Set both locks to it.
 //! 5. A final quorum of finalize votes makes a block final (see `certified`).
 //!
+//! A producer *holds* a block that is on its disk if it has run it, or else *vouches* for the root that a
+//! majority has prepared. It does not vouch in a handover, when two committees' majorities are at work.
+//!
 //! A voter whose hard lock is above a proposal's anchor judges the block as if the leader had named
 //! the hard lock instead. The leader could have sent exactly that, so no new vote becomes possible.
 
@@ -122,7 +125,7 @@ impl<C: Chain> Rules<'_, C> {
     }
 
     /// Holding the anchor is not needed for safety. It keeps a producer from voting before it has
-    /// caught up, and from signing a state root that it has not computed.
+    /// caught up, and keeps a final block on a final quorum's disks.
     fn rule_4_finalize(&self, anchor: &Arc<Certificate>) -> Option<AllowedVote> {
         self.holds(&anchor.block).then(|| AllowedVote::Finalize(anchor.clone()))
     }
@@ -140,7 +143,18 @@ impl<C: Chain> Rules<'_, C> {
     }
 
     fn holds(&self, wanted: &BlockRef) -> bool {
-        matches!(self.chain.holding(wanted.hash), Holding::Held { block, .. } if block == *wanted)
+        match self.chain.holding(wanted.hash) {
+            Holding::Held { block, .. } => block == *wanted,
+            Holding::Executing => self.vouches(wanted),
+            Holding::Missing | Holding::Syncing { .. } | Holding::Invalid => false,
+        }
+    }
+
+    fn vouches(&self, block: &BlockRef) -> bool {
+        let epoch = self.committees.latest().epoch();
+        let is_settled =
+            self.committees.is_settled() || round_of(&self.certified.finalized).epoch() == epoch;
+        is_settled && block.round.epoch() == epoch && self.chain.may_vouch(block)
     }
 }
 

@@ -36,6 +36,7 @@ const UNFINAL_BLOCKS: u64 = 3;
 pub(super) const AWAITS_WORD: &str = "the node may be behind: it awaits word of the latest blocks";
 const REBUILDING: &str =
     "this producer is getting its share of history back, so replace no other producer's disk yet";
+const LAGGING: &str = "this producer is slow to run blocks, so senders wait less at another node";
 const DAMAGED: &str = "part of this node's state is damaged, and reads of it fail. It stops by itself \
     once the chain can do without it, and its next start fetches that part from any other node";
 
@@ -48,6 +49,7 @@ pub(super) struct Freshness {
     activity: Activity,
     hindrance: Option<Hindrance>,
     lacks_place: bool,
+    is_lagging: bool,
     is_damaged: bool,
     is_rebuilding: bool,
     /// Whether the index has a snapshot to answer from.
@@ -83,6 +85,7 @@ impl Freshness {
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
+            is_lagging: view.is_lagging,
             is_damaged: view.is_damaged,
             is_rebuilding: view.history.is_rebuilding,
             serves: false,
@@ -205,6 +208,7 @@ impl Freshness {
             .or_else(|| is_overdue.then(|| self.with_hindrance(stopped())))
             .or_else(|| self.is_damaged.then(|| DAMAGED.into()))
             .or_else(|| self.is_rebuilding.then(|| REBUILDING.into()))
+            .or_else(|| self.is_lagging.then(|| LAGGING.into()))
     }
 
     /// Why nothing is being saved, if blocks go on while none has become final for a good while.
@@ -282,6 +286,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
+            is_lagging: view.is_lagging,
             is_damaged: view.is_damaged,
             is_rebuilding: view.history.is_rebuilding,
             serves: snapshot.is_some(),
@@ -473,6 +478,7 @@ mod tests {
             activity: Activity::Current,
             hindrance: None,
             lacks_place: false,
+            is_lagging: false,
             is_damaged: false,
             is_rebuilding: false,
             serves: true,
@@ -492,6 +498,9 @@ mod tests {
         assert!(doubted.require(Demand { max_age_ms: Some(u64::MAX), ..plain }, moment()).is_err());
         assert!(Freshness { height: Height(11), ..doubted }.require(plain, moment()).is_err());
         assert!(!freshness.at(Level::Confirmed).shows_stale());
+
+        let lagging = Freshness { is_lagging: true, ..freshness };
+        assert!(lagging.ailment().is_some() && lagging.require(plain, moment()).is_ok());
 
         let stalled = Freshness { saved_at: Moment(moment().0 - 1_300_000), ..freshness };
         assert!(freshness.stall().is_none() && stalled.ailment().is_none());

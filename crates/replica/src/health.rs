@@ -10,18 +10,23 @@ use std::collections::BTreeSet;
 use std::collections::BTreeMap;
 
 use marrowgate_consensus::{Consensus, Fitness, leader};
-use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Units, Vote};
+use marrowgate_types::{
+    BlockRef, Committee, Height, Phase, ProducerId, Round, Timestamp, Units, Vote,
+};
 
 use crate::freshness::Timekeeper;
 use crate::io::Port;
-use crate::limits::heartbeat_ms;
-use crate::peers::Peers;
+use crate::limits::{blocks_in, heartbeat_ms};
+use crate::peers::{Link, Peers};
 use crate::{
     Activity, Condition, HeldBatch, LoggedBlock, Peer, ProducerView, Strain, Vitals, window_ms,
 };
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
 const SLOW_MS: u64 = 250;
+/// A producer is behind if it has yet to run over this much of the chain, and over so many blocks.
+const BEHIND_MS: u64 = 1_000;
+const BEHIND_BLOCKS: u64 = 2;
 /// A write that has lasted this long is no hiccup.
 const HUNG_MS: u64 = 1_000;
 /// A producer that is not heard for this many heartbeats is unreachable.
@@ -40,6 +45,8 @@ struct Seen {
     vote_delays_ms: Option<[u64; 3]>,
     /// The round of the last of those.
     timed: Round,
+    /// The last round in which it has voted to prepare. It may cast its other votes without running the block.
+    prepared: Round,
     round_trip_ms: Option<u64>,
 }
 
@@ -114,7 +121,10 @@ impl Health {
 
     /// Takes a vote that has arrived, or has left this node, `delay_ms` after its proposal came.
     pub(crate) fn voted(&mut self, vote: &Vote, delay_ms: u64) {
-        let Seen { vote_delays_ms, timed, .. } = &mut self.seen[vote.voter.index()];
+        let Seen { vote_delays_ms, timed, prepared, .. } = &mut self.seen[vote.voter.index()];
+        if vote.phase == Phase::Prepare {
+            *prepared = vote.block.round.max(*prepared);
+        }
         if vote.block.round > *timed {
             *timed = vote.block.round;
             let [_, earlier_ms, last_ms] = vote_delays_ms.unwrap_or([delay_ms; 3]);
@@ -123,10 +133,14 @@ impl Health {
     }
 
     /// Whether most senders use one producer, and that one is falling behind: it has yet to vote on
-    /// the block of round `parent`, or its votes have lately taken over half a slot.
-    pub(crate) fn is_entrance_late(&self, parent: Round, slot_ms: u64) -> bool {
+    /// `parent` or to run it, or its votes have lately taken over half a slot.
+    pub(crate) fn is_entrance_late(&self, parent: BlockRef, slot_ms: u64, peers: &Peers) -> bool {
+        let link = self.main_entrance.and_then(|id| peers.links.get(&Peer::Producer(id)));
+        let is_below = link.is_some_and(|it| it.status.confirmed < parent.height);
         self.main_entrance.and_then(|id| self.seen.get(id.index())).is_some_and(|seen| {
-            seen.timed < parent || seen.vote_delay_ms().is_some_and(|ms| 2 * ms > slot_ms)
+            seen.timed < parent.round
+                || seen.prepared < parent.round && is_below
+                || seen.vote_delay_ms().is_some_and(|ms| 2 * ms > slot_ms)
         })
     }
 
@@ -249,6 +263,10 @@ impl Evidence<'_> {
         view.strain = view.vitals.and_then(|it| it.strain()).or(holds_up.then_some(Strain::Link));
         // A vote that waits for a hung disk never comes to be timed, and in a halt nobody falls behind.
         let is_hung = view.vitals.is_some_and(|it| u64::from(it.sync_ms) > slow_ms.max(HUNG_MS));
+        // One that vouches has its votes on the latest blocks all the same.
+        let lag_blocks = blocks_in(&self.port.epoch.params, BEHIND_MS, BEHIND_BLOCKS);
+        let has_yet_to_run =
+            |it: &Link| self.confirmed.0.saturating_sub(it.status.confirmed.0) > lag_blocks;
         view.condition = match consensus.fitness(id) {
             _ if !is_heard => Condition::Unreachable,
             Fitness::Recovering => Condition::Recovering,
@@ -258,6 +276,7 @@ impl Evidence<'_> {
             _ if link.is_some_and(|it| it.status.is_rebuilding) => Condition::Rebuilding,
             Fitness::Silent | Fitness::Benched => Condition::Slow,
             Fitness::Fit if is_hung || vote_delay_ms > Some(slow_ms) => Condition::Slow,
+            Fitness::Fit if heard.is_some_and(has_yet_to_run) => Condition::Behind,
             Fitness::Fit => Condition::Healthy,
         };
         let own = is_me.then_some(self.confirmed);

@@ -43,6 +43,8 @@ pub struct View {
     pub doubts_time: bool,
     /// Whether it is a follower that has for a while met only nodes that are full.
     pub lacks_place: bool,
+    /// Whether it is a producer that runs blocks well after a majority has.
+    pub is_lagging: bool,
     /// Whether it has met damaged state, and has put off the stop after which it mends that.
     pub is_damaged: bool,
     /// How many links lie between a producer and it. That is 0 unless it is a follower that is fed and ready.
@@ -180,7 +182,7 @@ pub enum Condition {
     Unreachable,
     /// It has restarted, and its votes do not count in full yet.
     Recovering,
-    /// It is not voting on the latest blocks.
+    /// It is not voting on the latest blocks, or has not run them.
     Behind,
     /// It votes, but has yet to get its share of history back.
     Rebuilding,
@@ -284,7 +286,7 @@ pub enum Update {
     Synced(Tip),
     /// The node has caught up, or has fallen behind.
     Ready(bool),
-    /// It has later word that it lacks nothing.
+    /// It has later word that it lacks nothing, or has begun or ceased to lag.
     Fresh,
     /// It is about to send followers a certificate. Its view must be published before that leaves.
     PassingOn,

@@ -28,7 +28,10 @@ impl Consensus {
         match message {
             Message::Proposal(proposal) => self.add_proposal(from, &proposal),
             Message::Vote(vote) => {
-                if vote.block.round >= round_of(&self.certified.confirmed) {
+                // Only a prepare vote shows that its voter has run the block.
+                let may_lag = self.peers[from].readiness == Readiness::CatchingUp
+                    && vote.phase != Phase::Prepare;
+                if vote.block.round >= round_of(&self.certified.confirmed) && !may_lag {
                     self.peers[from].readiness = Readiness::Ready;
                 }
                 self.add_votes([vote]);

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use marrowgate_consensus::{Ask, Entry, Message, Proposal, leader};
-use marrowgate_types::{BlockRef, Certificate, Committee, Phase, ProducerId, Round, Signature};
+use marrowgate_types::{
+    BlockRef, Certificate, Committee, Hash, Height, Phase, ProducerId, Round, Signature, Vote,
+};
 
-use crate::producer::{Input, Output, World};
+use crate::producer::{Input, Lag, Output, World};
 
 #[derive(borsh::BorshSerialize)]
 pub(crate) struct Adversary {
@@ -17,6 +19,8 @@ pub(crate) struct Adversary {
     /// A proof for each round that can be opened without showing a block.
     asked: BTreeMap<Round, Entry>,
     proposals: Vec<Arc<Proposal>>,
+    /// The blocks that have a vote, each with a false root.
+    forgeries: BTreeSet<BlockRef>,
     /// The last epoch whose handover it can show.
     decided: usize,
     target: ProducerId,
@@ -52,6 +56,17 @@ impl Adversary {
                 Output::Ask(ask) => asks.push(*ask),
                 Output::Proposal(proposal) => proposals.push(proposal.clone()),
             }
+        }
+
+        // Only a laggard could fall for one, unless a majority is Byzantine.
+        let forges =
+            !world.bounds.laggards.is_empty() || 2 * liars().count() > world.bounds.producers;
+        let forged = |block| BlockRef { state_root: Hash([1; 32]), ..block };
+        let forgeries =
+            votes.keys().filter(|_| forges && liars().count() > 0).map(|it| forged(it.0));
+        let forgeries: BTreeSet<_> = forgeries.collect();
+        for &block in &forgeries {
+            votes.entry((block, Phase::Prepare)).or_default();
         }
 
         let mut certificates = Vec::new();
@@ -109,7 +124,7 @@ impl Adversary {
                 asked.insert(to, Entry::Asked(Arc::new(committee.ids().map(ask).collect())));
             }
         }
-        Self { certificates, anchors, asked, proposals, decided, target }
+        Self { certificates, anchors, asked, proposals, forgeries, decided, target }
     }
 
     /// Every step that it can make its target take, apart from those of a restart.
@@ -159,6 +174,16 @@ impl Adversary {
         }
         let deliver = |it: Arc<Proposal>| Input::Receive(it.block.producer, Message::Proposal(it));
         steps.extend(proposals.into_iter().map(|proposal| vec![deliver(proposal)]));
+        steps.extend(self.forgeries.iter().map(|&block| false_votes(world, block)));
+        if world.bounds.laggards.contains(&self.target.0) {
+            let heights = (0..world.bounds.rounds.len() as u64).map(Height);
+            let unlogged = Lag { run: Height::ZERO, is_logged: false };
+            let lags = heights.map(|run| Lag { run, is_logged: true }).chain([unlogged]);
+            let level = steps.clone();
+            steps.extend(lags.flat_map(|lag| {
+                level.iter().map(move |step| [&[Input::Lag(lag)], &step[..]].concat())
+            }));
+        }
         steps
     }
 
@@ -193,6 +218,13 @@ impl Adversary {
         let mut pairs = blocks.clone().flat_map(|left| blocks.clone().map(move |it| (left, it)));
         pairs.find(|(left, right)| world.tree.conflict(left, right))
     }
+}
+
+/// The Byzantine producers' prepare votes for `block`, which reach their target one by one.
+fn false_votes(world: &World, block: BlockRef) -> Vec<Input> {
+    let vote = |voter| Vote { phase: Phase::Prepare, block, voter, signature: Signature::ZERO };
+    let voters = world.bounds.liars.iter().copied().map(ProducerId);
+    voters.map(|voter| Input::Receive(voter, Message::Vote(vote(voter)))).collect()
 }
 
 type Proof = Option<Arc<Certificate>>;

@@ -8,6 +8,7 @@
 
 mod adversary;
 mod handover;
+mod laggards;
 mod lingering;
 mod memo;
 mod producer;
@@ -29,6 +30,8 @@ struct Bounds {
     /// Whether slots are so short that producers linger.
     short_slots: bool,
     liars: &'static [u16],
+    /// Those who may not have run the blocks that they have heard of.
+    laggards: &'static [u16],
     /// The change that starts each further epoch.
     changes: &'static [Seat],
     /// Whether the caller reports a change before the epoch before it has made a block final, which
@@ -65,6 +68,7 @@ const THREE: Bounds = Bounds {
     final_quorum: Some(2),
     short_slots: false,
     liars: &[],
+    laggards: &[],
     changes: &[],
     hasty: false,
     rounds: &[1, 2],

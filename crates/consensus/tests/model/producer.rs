@@ -1,7 +1,8 @@
 //! One honest producer in the search: the real machine, its disk and its clock.
 //!
 //! Saving takes no time. A crash before a save is then a step that was not taken, and a crash after
-//! it is a message that was not delivered. Every producer holds every block that it has heard of.
+//! it is a message that was not delivered. A producer holds every block that it has heard of, unless
+//! its step begins with a [`Lag`].
 
 use std::sync::Arc;
 
@@ -10,7 +11,8 @@ use marrowgate_consensus::{
     leader,
 };
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Committees, Phase, ProducerId, Round, Timestamp, Vote, encode,
+    Block, BlockHash, BlockRef, Committees, Height, Phase, ProducerId, Round, Timestamp, Vote,
+    encode,
 };
 
 use crate::Bounds;
@@ -35,6 +37,17 @@ pub(crate) enum Disk {
     Empty,
 }
 
+/// How far a producer has got with the blocks during one step.
+#[derive(Debug, Clone, Copy, borsh::BorshSerialize)]
+pub(crate) struct Lag {
+    /// It has run none above this.
+    pub(crate) run: Height,
+    /// Whether those are on its disk.
+    pub(crate) is_logged: bool,
+}
+
+const LEVEL: Lag = Lag { run: Height(u64::MAX), is_logged: true };
+
 /// What can happen to a producer in one step.
 #[derive(Debug, Clone, borsh::BorshSerialize)]
 pub(crate) enum Input {
@@ -48,6 +61,8 @@ pub(crate) enum Input {
     Restart(Disk),
     /// It is shown the handover to this epoch.
     Learn(usize),
+    /// It lags for the rest of this step.
+    Lag(Lag),
 }
 
 /// What a producer signs or proposes, which the adversary then holds for ever.
@@ -87,14 +102,29 @@ impl World {
     }
 }
 
-impl Chain for Tree {
+struct View<'a>(&'a Tree, Lag);
+
+impl Tree {
+    /// Whether `block` has the root that running it gives.
+    pub(crate) fn has(&self, block: &BlockRef) -> bool {
+        self.0[&block.hash].block == *block
+    }
+}
+
+impl Chain for View<'_> {
     fn holding(&self, hash: BlockHash) -> Holding {
-        let link = self.0[&hash];
-        Holding::Held { block: link.block, time: link.time }
+        match self.0.0[&hash] {
+            link if link.block.height > self.1.run => Holding::Executing,
+            link => Holding::Held { block: link.block, time: link.time },
+        }
+    }
+
+    fn may_vouch(&self, block: &BlockRef) -> bool {
+        block.height > self.1.run && self.1.is_logged
     }
 
     fn descends(&self, block: &BlockRef, ancestor: &BlockRef) -> Option<bool> {
-        Some(Tree::descends(self, block, ancestor))
+        Some(self.0.descends(block, ancestor))
     }
 }
 
@@ -109,6 +139,8 @@ pub(crate) struct Producer {
     pub(crate) starts: u64,
     /// The last epoch that it knows of.
     known: usize,
+    /// The last epoch of which it has seen a final block since its start.
+    settled: usize,
 }
 
 impl Producer {
@@ -120,7 +152,7 @@ impl Producer {
         let (record, known) = (Some(backup.clone()), world.setup.joins(id));
         let mut machine = Consensus::new(world.setup.config(id, record.clone(), 0), START);
         machine.assume_sure();
-        Self { id, machine, record, backup, now: START, starts: 0, known }
+        Self { id, machine, record, backup, now: START, starts: 0, known, settled: 0 }
     }
 
     pub(crate) fn challenge(&self, world: &World) -> Message {
@@ -134,12 +166,15 @@ impl Producer {
         }
         let mut machine = self.machine.clone();
         machine.receive(self.now, asker.id, asker.challenge(world));
-        machine.poll(self.now, &world.tree).into_iter().find_map(|action| match action {
-            Action::Send {
-                message: reply @ (Message::Answer(_) | Message::Forgotten(_)), ..
-            } => Some(Input::Receive(self.id, reply)),
-            _ => None,
-        })
+        machine.poll(self.now, &View(&world.tree, LEVEL)).into_iter().find_map(
+            |action| match action {
+                Action::Send {
+                    message: reply @ (Message::Answer(_) | Message::Forgotten(_)),
+                    ..
+                } => Some(Input::Receive(self.id, reply)),
+                _ => None,
+            },
+        )
     }
 
     /// The block whose prepare vote it is putting off, if it lingers: time alone would bring that vote.
@@ -148,7 +183,8 @@ impl Producer {
         if !world.bounds.short_slots || last.phase != Phase::Confirm {
             return None;
         }
-        let actions = self.machine.clone().poll(self.now.after_ms(LINGER_MS), &world.tree);
+        let actions =
+            self.machine.clone().poll(self.now.after_ms(LINGER_MS), &View(&world.tree, LEVEL));
         actions.iter().find_map(|action| match action {
             Action::Save(record) => record.last_vote().filter(|it| *it != last).map(|it| it.block),
             _ => None,
@@ -156,7 +192,7 @@ impl Producer {
     }
 
     pub(crate) fn step(&mut self, world: &mut World, inputs: &[Input]) -> Vec<Output> {
-        let mut outputs = Vec::new();
+        let (mut outputs, mut lag) = (Vec::new(), LEVEL);
         let has_retired = self.machine.committee().has_retired(self.id);
         for input in inputs {
             match input {
@@ -172,8 +208,9 @@ impl Producer {
                     }
                 }
                 Input::Learn(epoch) => self.learn(world, *epoch),
+                Input::Lag(now) => lag = *now,
                 Input::TimeOut { skip } => {
-                    self.settle(world, &mut outputs);
+                    self.settle(world, lag, &mut outputs);
                     // Only the time-outs that lead to a round with a block are searched.
                     if world.bounds.rounds.contains(&(self.machine.round().0 + skip + 1)) {
                         self.now = self.now.after_ms(LONG_MS);
@@ -193,7 +230,7 @@ impl Producer {
                 }
             }
         }
-        self.settle(world, &mut outputs);
+        self.settle(world, lag, &mut outputs);
         // A recovery counts on this, but only a search too large to finish would show the fork.
         let has_voted = outputs.iter().any(|it| matches!(it, Output::Vote(_)));
         assert!(!(has_retired && has_voted), "a vote by a producer that has retired");
@@ -201,7 +238,7 @@ impl Producer {
     }
 
     fn start(&mut self, world: &World) {
-        (self.starts, self.now) = (self.starts + 1, START);
+        (self.starts, self.now, self.settled) = (self.starts + 1, START, 0);
         // Even a good disk may lack a handover that its record rests on.
         self.known = world.setup.joins(self.id);
         let config = world.setup.config(self.id, self.record.clone(), self.starts);
@@ -233,10 +270,23 @@ impl Producer {
         }
     }
 
-    fn settle(&mut self, world: &mut World, outputs: &mut Vec<Output>) {
+    /// Checks a vote that has just been cast.
+    fn check(&self, world: &World, lag: Lag, vote: &Vote) {
+        let Vote { phase, block, .. } = *vote;
+        if block.height <= lag.run {
+            assert!(world.tree.has(&block), "counterexample: a vote against its own root");
+            return;
+        }
+        assert!(phase > Phase::Prepare, "counterexample: it prepares what it has not run");
+        assert!(lag.is_logged, "counterexample: it vouches for what it has not logged");
+        let epochs = [block.round.epoch() as usize, self.settled.max(world.setup.first_epoch())];
+        assert!(epochs == [self.known; 2], "counterexample: it vouches in a handover");
+    }
+
+    fn settle(&mut self, world: &mut World, lag: Lag, outputs: &mut Vec<Output>) {
         let mut again = true;
         while std::mem::take(&mut again) {
-            for action in self.machine.poll(self.now, &world.tree) {
+            for action in self.machine.poll(self.now, &View(&world.tree, lag)) {
                 match action {
                     Action::Save(record) => {
                         let early = |vote: &Vote| {
@@ -251,10 +301,15 @@ impl Producer {
                     Action::Build { round, parent, .. }
                         if world.bounds.rounds.contains(&round.0) =>
                     {
+                        assert!(parent.height <= lag.run, "counterexample: it builds blindly");
                         self.machine.built(world.block(round, parent, self.starts));
                         again = true;
                     }
-                    Action::Broadcast(Message::Vote(vote)) => outputs.push(Output::Vote(vote)),
+                    Action::Final(proof) => self.settled = proof.block.round.epoch() as usize,
+                    Action::Broadcast(Message::Vote(vote)) => {
+                        self.check(world, lag, &vote);
+                        outputs.push(Output::Vote(vote));
+                    }
                     Action::Broadcast(Message::Backing(block)) => {
                         outputs.push(Output::Backing(self.id, block));
                     }

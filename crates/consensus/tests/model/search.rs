@@ -128,6 +128,7 @@ impl Search {
                         self.seen.insert("recovery");
                     }
                     self.note_end_of_lingering(state, step, next, &outputs);
+                    self.note_vouching(step, &outputs);
                     let is_kept = answered || self.memo.put_off(next).is_some();
                     outputs.retain(|output| !stage.signed.contains(output));
                     if restarts || !outputs.is_empty() {
@@ -177,6 +178,25 @@ impl Search {
         let cards: Vec<_> = self.honest.iter().copied().zip(cards).collect();
         self.seen.extend(timelines::check_restarts(&memo.world, &adversary, &cards)?);
         Ok(())
+    }
+
+    /// Notes the votes of a step that were for blocks which the producer had not run.
+    fn note_vouching(&mut self, step: StepId, outputs: &[OutputId]) {
+        let [Input::Lag(lag), ..] = self.memo.inputs(step) else { return };
+        for &output in outputs {
+            if let Output::Vote(vote) = self.memo.output(output)
+                && vote.block.height > lag.run
+            {
+                let is_confirm = vote.phase == Phase::Confirm;
+                self.seen.insert(if is_confirm {
+                    "a vouched Confirm"
+                } else {
+                    "a vouched Finalize"
+                });
+                self.seen
+                    .extend((vote.block.round.epoch() > 0).then_some("vouching after a change"));
+            }
+        }
     }
 
     /// Notes what a step has done to a producer, if that was lingering.
@@ -239,6 +259,7 @@ impl Search {
             self.seen.extend(adversary.fork(world, phase).map(|_| thing));
         }
         for proof in adversary.certificates.iter().filter(|it| it.phase == Phase::Finalize) {
+            self.seen.extend((!world.tree.has(&proof.block)).then_some("a false root is final"));
             let things = ["final", "final after a change", "final after two changes"];
             self.seen
                 .insert(things[proof.block.round.epoch() as usize - world.setup.first_epoch()]);
@@ -280,6 +301,14 @@ fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), 
             || phase == Phase::Finalize && is_lone_old_disk;
         if let Some(fork) = adversary.fork(world, phase).filter(|_| tolerated) {
             return Err(format!("conflicting {phase:?} certificates for {fork:?}"));
+        }
+    }
+    for proof in adversary.certificates.iter().filter(|it| !world.tree.has(&it.block)) {
+        let committee = world.setup.voters(proof.block.round);
+        let needs_all = proof.phase == Phase::Finalize && bounds.laggards.is_empty();
+        let needed = if needs_all { committee.final_quorum() } else { committee.majority() };
+        if bounds.liars.len() < needed {
+            return Err(format!("a false root is certified: {:?} {:?}", proof.phase, proof.block));
         }
     }
     let mut cast = BTreeSet::new();

@@ -4,6 +4,9 @@
 //! blocks that it runs, and tells the others its *capacity*: the weight that it could log and execute
 //! in part of a slot. A leader proposes, and nodes take from clients, what a final quorum has the
 //! capacity for. This is policy: a heavier block is still valid.
+//!
+//! Where producers vouch, only a majority must run a block in that time. The rest of a final quorum may
+//! take longer, until they fall behind and need the room to catch up.
 
 use marrowgate_types::{BlockHash, Params, Units};
 
@@ -21,6 +24,9 @@ const LEAST_ALLOWED_MS: u64 = 100;
 /// units for each millisecond of a slot. They are 116,000 and 11,600 transfers a second.
 const FIRST_UNITS_PER_MS: u64 = 5_000;
 const LEAST_UNITS_PER_MS: u64 = 500;
+/// How many times as long a producer that vouches may take, by the blocks that it is behind. At twice it keeps
+/// its distance, and beyond this list it gains a block in each slot.
+const VOUCHING_STRETCH: [u64; 5] = [4, 4, 4, 2, 2];
 /// A block shows room for at most this many times its own weight.
 const MAX_GROWTH: u64 = 4;
 
@@ -52,7 +58,8 @@ impl Capacity {
         if took_ms <= allowed_ms {
             self.0 = self.0.max(Units(fitting.min(MAX_GROWTH * weight.0)));
         } else if weight > least(params) {
-            self.0 = self.0.min(Units(fitting.midpoint(weight.0)));
+            // One that vouches may never get a block that fits, so a longer one raises its claim too.
+            self.0 = self.0.clamp(Units(fitting), Units(fitting.midpoint(weight.0)));
         }
     }
 }
@@ -65,9 +72,19 @@ impl Chain {
             let others = peers.links.iter().filter(|(peer, link)| {
                 peer.producer().is_some() && link.is_heard(params, uptime_ms)
             });
-            let claims = others.map(|(_, link)| Units(link.status.vitals.capacity_units));
-            let claims = claims.chain([self.capacity()]).collect();
-            let capacity = shared_capacity(params, claims, committee.final_quorum());
+            let claims =
+                others.map(|(_, it)| (it.status.vitals.capacity_units, it.status.confirmed));
+            let claims = claims.chain([(self.capacity().0, self.confirmed().block.height)]);
+            let (vouches, latest) = (self.tree.allows_vouching(), self.target_height());
+            let (prompt, stretched) = claims
+                .map(|(units, height)| {
+                    let stretch = VOUCHING_STRETCH.get(latest.0.saturating_sub(height.0) as usize);
+                    let stretch = stretch.filter(|_| vouches).map_or(1, |&times| times);
+                    (Units(units), Units(units.saturating_mul(stretch)))
+                })
+                .unzip();
+            let capacity = shared_capacity(params, prompt, committee.majority())
+                .min(shared_capacity(params, stretched, committee.final_quorum()));
             around.batches.set_capacity(capacity);
             around.counters.capacity_units = capacity.0;
         }
@@ -126,6 +143,15 @@ mod tests {
             let took_ms = 50 + capacity.0.0 / units_per_ms;
             assert!((850..=950).contains(&took_ms), "{took_ms} ms at {units_per_ms}");
         }
+    }
+
+    #[test]
+    fn a_pause_is_forgotten_even_by_one_whose_blocks_all_take_longer_than_their_share() {
+        let mut capacity = Capacity::new(&params());
+        for took_ms in [9_000, 1_200] {
+            capacity.observe(&params(), Units(4 * MILLION), took_ms);
+        }
+        assert_eq!(capacity.0, Units(3 * MILLION));
     }
 
     #[test]

@@ -21,15 +21,18 @@
 //! | --- | --- |
 //! | `pulses` | exchanges those words |
 //! | `readiness` | whether the node has caught up, and what it may serve |
+//! | `lag` | whether a producer's clients would do better elsewhere |
 //! | `timekeeper`, `clocks` | the time that the nodes keep together |
 
 mod clocks;
+mod lag;
 mod pulses;
 pub(crate) mod readiness;
 mod timekeeper;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub(crate) use self::lag::Lag;
 pub(crate) use self::pulses::{Around, Pulses};
 pub(crate) use self::timekeeper::Timekeeper;
 use crate::wire::{Reach, Word};

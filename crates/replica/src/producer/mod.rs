@@ -365,7 +365,12 @@ impl Producer {
                 let linked = around.peers.matching(|peer, _| peer == Peer::Producer(to));
                 around.io.send(linked, &Message::Consensus(message));
             }
-            Action::Broadcast(consensus::Message::Vote(vote)) => self.send_vote(around, vote),
+            Action::Broadcast(consensus::Message::Vote(vote)) => {
+                if vote.phase > Phase::Prepare {
+                    around.chain.tree.vote_for(vote.block)?;
+                }
+                self.send_vote(around, vote);
+            }
             Action::Broadcast(consensus::Message::Proposal(proposal)) => {
                 self.abridger.broadcast(&mut around.io, around.peers, proposal);
             }

@@ -1,8 +1,8 @@
 //! Where [freshness](crate::freshness) meets the rest of the node.
 
-use marrowgate_consensus::Standing;
+use marrowgate_consensus::{Chain as _, Holding, Standing};
 use marrowgate_store::trust::note_caught_up;
-use marrowgate_types::{Round, Rules};
+use marrowgate_types::{BlockRef, Round, Rules};
 
 use super::{Replica, Role};
 use crate::freshness::readiness::{self, Change};
@@ -102,6 +102,18 @@ impl Replica {
             self.with_mempool(Mempool::sift_outbox);
         }
         self.save_belief();
+    }
+
+    pub(super) fn judge_lag(&mut self) {
+        let counts = self.role.is_producer() && self.readiness.is_ready();
+        let (tree, latest) = (&self.chain.tree, self.chain.target().filter(|_| counts));
+        let is_due = |block: &BlockRef| {
+            block.round > tree.trunk.confirmed().block.round
+                && matches!(tree.holding(block.hash), Holding::Missing | Holding::Executing)
+        };
+        if self.lag.review(&mut self.port.io(), latest, is_due) {
+            self.publish(Update::Fresh);
+        }
     }
 
     fn save_belief(&mut self) {

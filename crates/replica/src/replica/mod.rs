@@ -37,7 +37,7 @@ use crate::chain::Chain;
 use crate::chain::batches::Batches;
 use crate::chain::recovery::{Reads, Recovered, recover};
 use crate::freshness::readiness::Readiness;
-use crate::freshness::{Pulses, Timekeeper};
+use crate::freshness::{Lag, Pulses, Timekeeper};
 use crate::health::Health;
 use crate::io::Port;
 use crate::limits::heartbeat_ms;
@@ -83,6 +83,7 @@ pub struct Replica {
     owes_claim: bool,
     health: Health,
     pulses: Pulses,
+    lag: Lag,
     timekeeper: Timekeeper,
     heartbeat: Heartbeat,
     laggards: laggards::Laggards,
@@ -168,6 +169,7 @@ impl Replica {
             peers: Peers::default(),
             feed: Feed::default(),
             pulses: Pulses::default(),
+            lag: Lag::default(),
             heartbeat: Heartbeat::default(),
             laggards: laggards::Laggards::default(),
         };
@@ -305,6 +307,7 @@ impl Replica {
         self.run_ahead();
         self.feed_downstream();
         self.judge_readiness();
+        self.judge_lag();
         self.pulse();
         self.checkpoint();
         self.follow();

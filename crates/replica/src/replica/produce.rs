@@ -77,7 +77,7 @@ impl Replica {
         let voters_lag = self.role.producer()?.consensus.spare_voters().is_some()
             && self.chain.tree.trunk.finalized().block.height.next() < turn.parent.height;
         let naming = match turn.failures(&self.chain.tree) {
-            0 if voters_lag || self.health.is_entrance_late(turn.parent.round, slot_ms) => {
+            0 if voters_lag || self.health.is_entrance_late(turn.parent, slot_ms, &self.peers) => {
                 Naming::Few
             }
             0 => Naming::All,

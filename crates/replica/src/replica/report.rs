@@ -18,6 +18,7 @@ impl Replica {
             final_as_of: self.pulses.final_as_of,
             doubts_time: self.timekeeper.is_in_doubt(),
             lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.port.uptime_ms)),
+            is_lagging: self.lag.is_lagging(),
             is_damaged: self.damage.is_some(),
             depth: self.position().path().len().saturating_sub(1),
             history: self.archive.report(self.readiness.is_ready()),

@@ -2,7 +2,7 @@
 
 use marrowgate_archive::backup::Flaw;
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::Hindrance;
+use marrowgate_replica::{Hindrance, Replica};
 use marrowgate_types::{BlockRef, Committee, ProducerId, Rules};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -265,10 +265,40 @@ impl Story {
 }
 
 impl Run {
+    /// Whether node `at` is a follower that must stay where it is, since 0.5.0 may have run the chain and no node has
+    /// the block after its last. Its log then says to move its data aside.
+    fn is_left_below_a_gap(&self, at: usize) -> bool {
+        let cluster = &self.cluster;
+        let Some(view) = cluster.nodes[at].replica.as_ref().map(Replica::view) else {
+            return false;
+        };
+        let last = view.finalized.block.height;
+        let may_show = |it: &Replica| {
+            it.block_store().holds(last.next()) || it.view().history.shared.contains(last.next().0)
+        };
+        cluster.setup.rules <= Rules::FIFTH
+            && view.producer.is_none()
+            && view.finalized.state.epoch().committee.timeline().is_first()
+            && cluster
+                .standing()
+                .restart()
+                .is_some_and(|it| (1..it.base.height.0).contains(&last.0))
+            && !cluster.nodes.iter().filter_map(|it| it.replica.as_ref()).any(may_show)
+    }
+
     /// The end of a story.
     pub(super) fn heal_story(mut self) -> Checked<Report> {
         let (start_ms, all) = (self.cluster.now_ms(), Vec::from_iter(0..self.size()));
         self.traffic_ms = None;
+        for &at in &all {
+            if self.is_left_below_a_gap(at) {
+                self.pass_ms(self.time_for_healing_ms())?;
+            }
+            if self.is_left_below_a_gap(at) {
+                self.cluster.replace_disk(at, MemDisk::new());
+                self.cluster.start(at)?;
+            }
+        }
         self.probe(&all)?;
         let healing_ms = self.cluster.now_ms() - start_ms;
         let height = self.settle(&all)?;

@@ -3,4 +3,5 @@
 mod crowd;
 mod full_blocks;
 mod slow_disks;
+mod slow_processors;
 mod thin_links;

@@ -87,11 +87,16 @@ fn back_up(net: &mut Net, at: usize) -> MemDisk {
     back_up_through(Node { net, gives_seals: true, lies: false }, at).unwrap()
 }
 
-fn last_of(net: &Net, backup: &MemDisk) -> u64 {
+pub(crate) fn last_of(net: &Net, backup: &MemDisk) -> u64 {
     backup::verify(source(net, backup), false).unwrap().final_height.0
 }
 
-fn restore(net: &Net, at: usize, backups: &[&MemDisk], choices: Choices) -> Result<Restored, Flaw> {
+pub(crate) fn restore(
+    net: &Net,
+    at: usize,
+    backups: &[&MemDisk],
+    choices: Choices,
+) -> Result<Restored, Flaw> {
     let (node, sources) = (&net.nodes[at], backups.iter().map(|it| source(net, it)).collect());
     Restore::plan(&shared(&node.disk), &node.config.backup_setup(), sources, choices)?.run()
 }

@@ -16,10 +16,12 @@ use crate::ALICE;
 use crate::net::{Net, SLOT_MS, key};
 
 /// A certificate that the first three producers sign, whatever the rules say.
-fn forge(net: &Net, phase: Phase, block: BlockRef) -> Arc<Certificate> {
+pub(crate) fn forge(net: &Net, phase: Phase, block: BlockRef) -> Arc<Certificate> {
     let sign =
         |id| Vote::sign(net.genesis.chain(), phase, block, ProducerId(id), &key("node", id.into()));
-    let signatures = (0..3).map(sign).map(|vote| (vote.voter, vote.signature));
+    let signatures = (0..net.committee().quorum(phase) as u16)
+        .map(sign)
+        .map(|vote| (vote.voter, vote.signature));
     Arc::new(Certificate::new(phase, block, signatures))
 }
 

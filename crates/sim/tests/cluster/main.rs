@@ -18,6 +18,7 @@ mod halts;
 mod handovers;
 mod health;
 mod holders;
+mod laggards;
 mod messages;
 mod net;
 mod rebuilding;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use marrowgate_ledger::{Outcome, State};
 use marrowgate_store::segments::Location;
-use marrowgate_types::{BatchHash, Block, Certificate, Params, ProducerId, Units};
+use marrowgate_types::{BatchHash, Block, BlockRef, Certificate, Params, ProducerId, Units};
 
-use crate::HeldBatch;
+use super::agree;
 use crate::limits::MAX_BLOCK_BATCHES;
+use crate::{Halt, HeldBatch};
 
 #[derive(Debug)]
 pub(crate) struct Candidate {
@@ -17,6 +18,8 @@ pub(crate) struct Candidate {
     pub(crate) certificate: Option<Arc<Certificate>>,
     /// Whether a majority has voted for it or for a descendant, which vouches for its validity.
     pub(crate) certified: bool,
+    /// It with the root of a majority's prepare votes, if this producer may have vouched for that.
+    pub(crate) prepared: Option<BlockRef>,
     /// The authors whose batches had to be asked for while it was a proposal.
     pub(crate) fetched: BTreeSet<ProducerId>,
     pub(crate) stored: Stored,
@@ -89,7 +92,7 @@ impl Gathering {
 impl Candidate {
     pub(crate) fn new(block: Arc<Block>, stage: Stage, stored: Stored) -> Self {
         let fetched = BTreeSet::new();
-        Self { block, certificate: None, certified: false, fetched, stored, stage }
+        Self { block, certificate: None, certified: false, prepared: None, fetched, stored, stage }
     }
 
     /// Starts gathering, with the batches that `held` can supply at once.
@@ -154,6 +157,12 @@ impl Candidate {
             Stage::Executed(executed) => Some(executed),
             _ => None,
         }
+    }
+
+    /// Stops the node if running it has given another root than the one that was prepared.
+    pub(super) fn check_root(&self) -> Result<(), Halt> {
+        let Some((prepared, executed)) = self.prepared.zip(self.executed()) else { return Ok(()) };
+        agree(BlockRef { state_root: executed.state.root(), ..prepared }, prepared)
     }
 
     /// Its result and its place in the log, once it has both.

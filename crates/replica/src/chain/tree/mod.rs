@@ -10,11 +10,11 @@ mod trunk;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use marrowgate_consensus::Holding;
+use marrowgate_consensus::{Chain as _, Holding};
 use marrowgate_ledger::State;
 use marrowgate_store::segments::Location;
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Certificate, Epoch, Height, Phase, Round, Slots,
+    Block, BlockHash, BlockRef, Certificate, Epoch, Height, Phase, Round, Rules, Slots,
 };
 
 pub(crate) use self::candidate::{Candidate, Executed, Gathering, Stage, Stored};
@@ -25,6 +25,8 @@ use crate::{Halt, Header};
 const MAX_CANDIDATES: usize = 2_048;
 /// The most proposals that are worked on before any majority has voted for them.
 const MAX_UNCERTIFIED: usize = 3;
+/// A producer vouches for at most this many blocks beyond the last that it has run.
+const MAX_VOUCHED: usize = 8;
 /// The most blocks that are sought for consensus at once.
 const MAX_SOUGHT: usize = 4;
 
@@ -254,9 +256,31 @@ impl Tree {
         }
     }
 
+    /// Whether the chain's rules let producers vouch for blocks that they have not run.
+    pub(crate) fn allows_vouching(&self) -> bool {
+        self.trunk.confirmed().state.rules() >= Rules::SIXTH
+    }
+
+    /// Notes the root that a majority has voted for, which running the block must give.
+    fn expect_root(&mut self, block: BlockRef) {
+        self.wake(block.hash, true);
+        if let Some(candidate) = self.candidates.get_mut(&block.hash) {
+            self.changed |= candidate.prepared.replace(block) != Some(block);
+        }
+    }
+
+    /// Takes note of this producer's vote to confirm or finalize, before that leaves.
+    pub(crate) fn vote_for(&mut self, block: BlockRef) -> Result<(), Halt> {
+        match self.holding(block.hash) {
+            Holding::Held { block: ours, .. } => agree(ours, block)?,
+            _ => self.expect_root(block),
+        }
+        Ok(())
+    }
+
     /// Notes that consensus needs a certified block.
     pub(crate) fn seek(&mut self, block: BlockRef) {
-        self.wake(block.hash, true);
+        self.expect_root(block);
         if !self.sought.contains(&block) {
             self.changed = true;
             self.sought.push_back(block);
@@ -296,6 +320,7 @@ impl Tree {
     /// Drops those that conflict with the final block.
     pub(crate) fn sweep(&mut self, mut passed: impl FnMut(&Candidate)) -> Result<(), Halt> {
         self.mend()?;
+        self.candidates.values().try_for_each(Candidate::check_root)?;
         let (finalized, confirmed) = (self.trunk.finalized().block, self.trunk.confirmed().block);
         self.dead.retain(|_, dead| dead.outlasts(&finalized));
         self.sought.retain(|block| block.round > finalized.round);
@@ -401,6 +426,19 @@ impl marrowgate_consensus::Chain for Tree {
             }
             _ => Holding::Missing,
         }
+    }
+
+    fn may_vouch(&self, block: &BlockRef) -> bool {
+        let unrun = || self.lineage(block.hash).take_while(|(_, it)| it.executed().is_none());
+        let Some((_, first)) = unrun().take(MAX_VOUCHED).last() else { return false };
+        let is_logged = |it: &Candidate| it.batches().is_some() && it.stored.location().is_some();
+        self.allows_vouching()
+            && self.trunk.confirmed().state.epoch().number == block.round.epoch()
+            && matches!(self.holding(first.block.parent), Holding::Held { .. })
+            && unrun().all(|(_, it)| is_logged(it))
+            && self
+                .get(block.hash)
+                .is_some_and(|it| (it.block.round, it.block.height) == (block.round, block.height))
     }
 
     fn slots_after(&self, block: &BlockRef) -> Option<Slots> {

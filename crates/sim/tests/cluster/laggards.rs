@@ -1,0 +1,187 @@
+//! A producer that finality needs is slow to run blocks, and vouches for them on a majority's root.
+
+use marrowgate_consensus as consensus;
+use marrowgate_disk::MemDisk;
+use marrowgate_replica::{Condition, Halt, Message, Update};
+use marrowgate_sim::{Checker, Processor, Setup};
+use marrowgate_types::{Address, BlockRef, Change, Hash, Phase, Rules};
+
+use crate::ALICE;
+use crate::backups::{last_of, restore};
+use crate::forks::forge;
+use crate::handovers::hold_back_the_next_epoch;
+use crate::net::{Net, SLOT_MS};
+
+/// Of seven, the four before it are a bare majority, and the two after it are down.
+const LAGGARD: usize = 4;
+const MAX_LAG_BLOCKS: u64 = 8;
+const TRANSFER_UNITS: u64 = 43;
+
+fn five_of_seven(tune: impl Fn(&mut Setup)) -> Net {
+    let mut net = Net::set_up(7, 0, |setup| {
+        setup.seeds = 7;
+        tune(setup);
+    });
+    net.run_slots(4);
+    [5, 6].into_iter().for_each(|at| net.kill(at));
+    net.run_slots(8);
+    net.mid_slot();
+    net
+}
+
+fn take_slots_for_a_transfer(net: &mut Net, slots: u64) {
+    let unit_ns = slots * SLOT_MS * 1_000_000 / TRANSFER_UNITS;
+    net.nodes[LAGGARD].processor = Processor { cores: 2, unit_ns, ..Processor::default() };
+}
+
+/// Pays `ALICE` in the next block, which takes the laggard so many `slots`. Gives the height before it.
+fn hold_up(net: &mut Net, slots: u64) -> u64 {
+    let height = net.confirmed_height(LAGGARD);
+    take_slots_for_a_transfer(net, slots);
+    net.pay(0, ALICE, 1);
+    net.run_slots(1);
+    take_slots_for_a_transfer(net, 0);
+    assert_eq!([0, LAGGARD].map(|at| net.confirmed_height(at)), [height + 1, height]);
+    height
+}
+
+/// The same for a long while, of which a few slots have passed. The payment is final only by the laggard's votes.
+fn with_vouched_payment() -> (Net, u64) {
+    let mut net = five_of_seven(|_| {});
+    let height = hold_up(&mut net, 40);
+    net.run_slots(3);
+    assert_eq!([0, LAGGARD].map(|at| net.final_height(at)), [height + 4, height]);
+    (net, height)
+}
+
+#[test]
+fn finality_goes_on_for_eight_blocks_in_which_the_laggard_shows_nothing_and_leads_nothing() {
+    let mut net = five_of_seven(|_| {});
+    let height = hold_up(&mut net, 14);
+    let published = net.updates(LAGGARD).len();
+    // Those are more than a turn of all leaders, and every slot has its block.
+    for lag in 1..=MAX_LAG_BLOCKS {
+        assert_eq!(net.final_height(0), height + lag);
+        net.run_slots(1);
+    }
+    net.run_slots(3);
+    assert_eq!(net.final_height(0), height + MAX_LAG_BLOCKS);
+    let is_block = |it: &Update| matches!(it, Update::Confirmed(_) | Update::Final(_));
+    assert!(!net.updates(LAGGARD)[published..].iter().any(is_block));
+    net.until_paid(ALICE, 1);
+    net.until("finality is back", 5_000, |net| net.final_height(LAGGARD) > height + 14);
+}
+
+#[test]
+fn a_laggard_says_so_and_the_others_name_it() {
+    let (mut net, _) = with_vouched_payment();
+    assert!(net.view(LAGGARD).is_lagging && !net.view(0).is_lagging);
+    assert_eq!(net.view(0).producers[LAGGARD].condition, Condition::Behind);
+    net.until_paid(ALICE, 1);
+    net.run_slots(8);
+    assert!(!net.view(LAGGARD).is_lagging);
+    assert_eq!(net.view(0).producers[LAGGARD].condition, Condition::Healthy);
+}
+
+#[test]
+fn under_earlier_rules_finality_waits_until_it_has_run_the_block() {
+    let mut net = five_of_seven(|setup| setup.rules = Rules::FIFTH);
+    let height = hold_up(&mut net, 6);
+    net.run_slots(3);
+    assert_eq!(net.final_height(0), height);
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn a_new_epoch_has_no_final_block_until_the_laggard_has_run_it() {
+    let mut net = five_of_seven(|setup| setup.seats_change = true);
+    hold_back_the_next_epoch(&mut net);
+    net.approve(&Change::Steward(Address([7; 32])), 0);
+    net.until("all have entered", 30_000, |net| net.views().all(|it| it.round.epoch() == 1));
+    let height = net.confirmed_height(0);
+    take_slots_for_a_transfer(&mut net, 20);
+    net.pay(0, ALICE, 1);
+    net.run_slots(1);
+    net.tamper = None;
+    net.until("it has blocks", 10 * SLOT_MS, |net| net.confirmed_height(0) >= height + 3);
+    assert_eq!([net.final_height(0), net.confirmed_height(LAGGARD)], [height; 2]);
+    net.until_paid(ALICE, 1);
+    net.run_slots(8);
+    net.mid_slot();
+    let height = hold_up(&mut net, 4);
+    assert_eq!(net.final_height(0), height + 1);
+}
+
+#[test]
+fn a_pause_among_the_others_stops_blocks_only_until_the_laggard_has_caught_up() {
+    let mut net = five_of_seven(|_| {});
+    let height = hold_up(&mut net, 6);
+    net.run_slots(2);
+    net.pause(0);
+    net.until("it has caught up", 4 * SLOT_MS, |net| net.confirmed_height(LAGGARD) >= height + 3);
+    net.until("blocks go on", 6 * SLOT_MS, |net| net.confirmed_height(1) >= height + 6);
+    net.resume(0);
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn after_a_blackout_the_laggard_alone_has_what_it_vouched_for_and_its_card_shows_that() {
+    let (mut net, height) = with_vouched_payment();
+    (0..=LAGGARD).for_each(|at| net.cut_power(at));
+    let card = net.card(LAGGARD).unwrap();
+    assert_eq!(card.holdings.block.height.0, height + 4);
+    assert_eq!(card.holdings.finalized.height.0, height);
+    (0..LAGGARD).for_each(|at| net.replace_disk(at, MemDisk::new()));
+    let assembled = net.restart(&[0, 1, 2, 3, 4, 5, 6], true).unwrap();
+    assert_eq!(assembled.base.height.0, height + 4);
+    (0..7).for_each(|at| net.start(at));
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn a_laggard_that_loses_power_comes_back_with_its_locks() {
+    let (mut net, _) = with_vouched_payment();
+    net.crash(LAGGARD);
+    net.start(LAGGARD);
+    net.pay_when_ready(LAGGARD);
+    net.until_paid(ALICE, 2);
+}
+
+#[test]
+fn a_laggard_is_a_witness_for_a_producer_that_has_lost_its_disk() {
+    let (mut net, _) = with_vouched_payment();
+    net.replace_disk(0, MemDisk::new());
+    net.start(0);
+    net.until("it has recovered", 120_000, |net| net.view(0).voting);
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn a_laggards_backup_ends_with_the_last_block_that_it_has_run() {
+    let (mut net, height) = with_vouched_payment();
+    let backup = net.nodes[LAGGARD].disk.copy();
+    assert_eq!(last_of(&net, &backup), height);
+    net.replace_disk(5, MemDisk::new());
+    assert_eq!(restore(&net, 5, &[&backup], Default::default()).unwrap().final_height.0, height);
+}
+
+#[test]
+fn a_laggard_stops_once_it_finds_that_it_has_vouched_for_a_false_root() {
+    let mut net = five_of_seven(|_| {});
+    let next = net.view(0).confirmed.block.height.next();
+    net.tamper = Some(Box::new(move |_, to, message| match &message {
+        Message::Consensus(consensus::Message::Proposal(it)) if it.block.height == next => {
+            Some(message)
+        }
+        Message::Abridged(_) | Message::Consensus(_) if to == LAGGARD => None,
+        _ => Some(message),
+    }));
+    hold_up(&mut net, 4);
+    let block = net.view(0).confirmed.block;
+    let prepared = forge(&net, Phase::Prepare, BlockRef { state_root: Hash::ZERO, ..block });
+    let proofs = consensus::Message::Proofs { entry: None, certificates: vec![prepared] };
+    net.inject(LAGGARD, Message::Consensus(proofs));
+    assert_eq!(net.run_until(4 * SLOT_MS, |_| false).unwrap_err().checker, Checker::Halt);
+    let halt = net.nodes[LAGGARD].halt.take();
+    assert!(matches!(halt, Some(Halt::RootDiffers { ours, .. }) if ours == block.state_root));
+}
