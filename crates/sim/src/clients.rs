@@ -43,15 +43,20 @@ pub struct Clients {
     pub(crate) basis: Basis,
 }
 
+static KEYS: LazyLock<BTreeMap<Address, SecretKey>> = LazyLock::new(|| {
+    let users = (0..USERS).map(|index| key("user", index));
+    let keys = users.chain([key("officer", 0), key("deployer", 0), key("fees", 0), key("link", 0)]);
+    let keys = keys.chain((0..members::DEVICES).map(|index| key("device", index)));
+    keys.map(|key| (key.address(), key)).collect()
+});
+
+/// Whether `sender` signs for itself. A member's account does not.
+pub(crate) fn has_key(sender: Address) -> bool {
+    KEYS.contains_key(&sender)
+}
+
 /// Clients sign for real, because a node checks what it finds after damage in its inbox.
 fn signed(body: Body) -> Transaction {
-    static KEYS: LazyLock<BTreeMap<Address, SecretKey>> = LazyLock::new(|| {
-        let users = (0..USERS).map(|index| key("user", index));
-        let keys =
-            users.chain([key("officer", 0), key("deployer", 0), key("fees", 0), key("link", 0)]);
-        let keys = keys.chain((0..members::DEVICES).map(|index| key("device", index)));
-        keys.map(|key| (key.address(), key)).collect()
-    });
     let key = &KEYS[&body.signer()];
     body.sign(key).expect("it is within the limits")
 }

@@ -4,6 +4,7 @@ use marrowgate_types::{Action, Address, Amount, Call, Transaction, Units};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::clients::has_key;
 use crate::setup::{address, pick};
 use crate::{Run, Seen, Setup, Work};
 
@@ -85,7 +86,7 @@ impl Run {
                 let junk = Call { method: "propose".into(), ..Work::of(1).call(treasury.fund) };
                 vec![by_stranger(junk); if setup.members > 0 { 40 } else { 1 }]
             }
-            Stranger::Outbids => Vec::from_iter(chosen.map(|it| {
+            Stranger::Outbids => Vec::from_iter(chosen.filter(|it| has_key(it.sender)).map(|it| {
                 let max_units = Units(it.max_units.0 + random.random_range(0..200));
                 (it.sender, Action::TopUp { nonce: it.nonce, max_units, tip: it.tip + Amount(60) })
             })),
