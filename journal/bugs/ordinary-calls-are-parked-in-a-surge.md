@@ -15,10 +15,11 @@
 1. A released line took six tenths of the slot, and folding up to 300 ms more. New calls then had only their floor of 250 ms, and among 25 million members each counts as more.
 2. A dear call left room for 16 of its own kind, which is 144 ms. The cheap calls behind it in the block could need more.
 3. With slots of 500 ms the large profile has 6 million units a block, so it counted as hardly at scale, though it carries as much in a second. That day parked 305 and 420 calls.
+4. Once dear calls had used half, a cheap call ran only if loading its module 16 times would fit. When the first one was parked, all calls of its contract waited behind it.
 
 All were reproduced in the ledger. Which of them parked the calls of the two large runs is not known.
 
-**Fix,** under rules 6. At scale the steps and the lines get three tenths, and extensions give them the rest. Once half of the new calls' effort is used, a dear call also leaves room for the far cheaper ones that follow it. A chain at scale with short slots counts its units in 2 s.
+**Fix,** under rules 6. At scale the steps and the lines get three tenths, and extensions give them the rest. A dear call leaves room for the far cheaper ones that follow it, up to three quarters of the new calls' effort. A chain at scale with short slots counts its units in 2 s.
 A higher floor for new calls was not chosen, since a block could then count as more than its slot.
 
 **Test.** `a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload` in `crates/ledger/tests/ledger/effort.rs` has each case. Rules 5 park calls in each.

@@ -246,11 +246,17 @@ fn a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload() {
             Params { block_time_ms: block_time_ms as u64, ordinary_units, ..Params::default() };
         let mut chain = funded_under(rules, params);
         let contracts = puppets(&mut chain, 3, 0);
+        let ballots = chain.deploy(bob(), &large(0, ""), &[]);
         send_many(&mut chain, waiting, &burning(contracts[0]));
         chain.block();
         send_many(&mut chain, dear, &capped(script().forever().on(contracts[1]), 2_000));
-        let cheap =
-            send_many(&mut chain, block_time_ms, &capped(script().idle(60).on(contracts[2]), 150));
+        let mut cheap =
+            send_many(&mut chain, 10, &capped(sandbox::call(ballots, "run", Vec::new()), 250));
+        cheap.extend(send_many(
+            &mut chain,
+            block_time_ms,
+            &capped(script().idle(60).on(contracts[2]), 150),
+        ));
         for index in 0..10 * block_time_ms as u32 {
             chain.send(alice(), Action::Transfer { to: member(index), amount: Amount(1) });
         }

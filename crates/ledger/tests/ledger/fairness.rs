@@ -366,7 +366,7 @@ fn a_small_call_wins_no_turn_for_a_dear_one_behind_it() {
         }
         if round == 5 {
             // These take what the dearer ones have left to the cheaper.
-            (0..500).for_each(|_| _ = spin(&mut chain, 100, 0));
+            (0..2_000).for_each(|_| _ = spin(&mut chain, 100, 0));
             own = Some(send(&mut chain, alice(), tipped(capped(script().on(token), 250), 100)));
         }
         chain.block();

@@ -26,8 +26,8 @@ const TURN: u64 = 1_000_000;
 /// Finding a line, and putting it back in the queues.
 const TURN_CHANGE: u64 = 30_000;
 
-/// Once new calls have had half of their effort, one runs only if this many like it would fit, beside the
-/// far cheaper ones that follow it. So dear calls leave the rest to cheap ones, wherever those lie in the block.
+/// Once new calls have had half of their effort, one runs only if this many like it would fit. It also leaves
+/// room for the far cheaper ones that follow it. So dear calls leave the rest to cheap ones, wherever those lie in the block.
 const ROOM: u64 = 16;
 /// Ordinary writes count as up to this many times the estimate of their call.
 const SURPRISE: u64 = 4;
@@ -78,7 +78,9 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     let units = call.max_units.min(block.first_step.to_units()).0;
     let for_cheaper = block.coming.reach(world, call.max_units);
     let needed = (ROOM * most).max(2 * block.dearest_unit * units) + for_cheaper;
-    let has_room = block.effort.left() > needed.min(block.effort.offered() / 2);
+    // The cheaper ones get a part of the first half too, since the second may have no room to load their modules.
+    let offered = block.effort.offered();
+    let has_room = block.effort.left() > needed.min(offered / 2 + for_cheaper.min(offered / 4));
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
     let prices = world.charter.rules;
