@@ -164,6 +164,7 @@ impl Archive {
             producer: ProducerId::ZERO,
             continuations: chain.continuations().to_vec(),
             extensions: chain.extensions,
+            planned: 0,
             batches: vec![batch.hash()],
             handover: None,
         });

@@ -34,6 +34,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let block = Arc::new(Block {
         rules: Rules::CURRENT,
         extensions: 0,
+        planned: 0,
         handover: None,
         round,
         height,
@@ -61,6 +62,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Abridged(Abridged { block: block.clone(), anchor, parent }),
         Message::Consensus(consensus::Message::Proposal(Arc::new(proposal))),
         Message::Consensus(consensus::Message::Vote(vote)),
+        Message::Room(3),
         Message::Status(Status { endpoint: Some("a:1".into()), ..Status::default() }),
         Message::Handovers { handovers: vec![handover.into()], settled: None },
         Message::Handovers { handovers: vec![restart.into()], settled: None },

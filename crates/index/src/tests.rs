@@ -144,6 +144,7 @@ impl World {
         let block = Arc::new(Block {
             rules: Rules::CURRENT,
             extensions: 0,
+            planned: 0,
             handover: None,
             round: Round(self.rounds),
             height: state.height(),

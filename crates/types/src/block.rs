@@ -128,6 +128,9 @@ pub struct Block {
     /// How many times its leader found time to release more waiting calls than every block must.
     /// It is at most [`MAX_EXTENSIONS`], and 0 under the first rules.
     pub extensions: u8,
+    /// How many extensions its leader expects the producers to have time for in the next block. Nodes
+    /// run that many ahead of the slot. It binds nobody, and is 0 before rules 6.
+    pub planned: u8,
     /// The batches whose transactions it runs, in order.
     pub batches: Vec<BatchHash>,
     /// What the first block of each later epoch carries, and no other.
@@ -163,6 +166,7 @@ impl BorshSerialize for Block {
             producer,
             continuations,
             extensions,
+            planned,
             batches,
             handover,
         } = self;
@@ -171,6 +175,9 @@ impl BorshSerialize for Block {
         }
         let fields = (round, height, parent, time, producer, continuations, batches);
         BorshSerialize::serialize(&fields, writer)?;
+        if *rules >= Rules::SIXTH {
+            BorshSerialize::serialize(planned, writer)?;
+        }
         // No block of the first epoch can have one, so those keep the encoding of earlier releases.
         if round.epoch() > 0 { BorshSerialize::serialize(handover, writer) } else { Ok(()) }
     }
@@ -196,6 +203,10 @@ impl BorshDeserialize for Block {
         };
         let (height, parent, time, producer, continuations, batches) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let planned = if rules >= Rules::SIXTH { u8::deserialize_reader(reader)? } else { 0 };
+        if planned > MAX_EXTENSIONS {
+            return Err(invalid("the block plans too many extensions".into()));
+        }
         let has_field = round.epoch() > 0;
         let handover = if has_field { BorshDeserialize::deserialize_reader(reader)? } else { None };
         Ok(Self {
@@ -208,6 +219,7 @@ impl BorshDeserialize for Block {
             producer,
             continuations,
             extensions,
+            planned,
             batches,
         })
     }

@@ -59,6 +59,7 @@ fn encodings_match_their_golden_values() {
     let block = Block {
         rules: Rules::FIRST,
         extensions: 0,
+        planned: 0,
         handover: None,
         round: Round(9),
         height: Height(8),

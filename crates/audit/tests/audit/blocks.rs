@@ -88,6 +88,7 @@ fn chain(extra: &[Transaction], forge: impl Fn(&mut Block)) -> Chain {
         let begun = ledger.begin_block(&state).unwrap();
         let mut block = Block {
             extensions: 0,
+            planned: 0,
             handover: None,
             rules: Rules::CURRENT,
             round: Round(height),

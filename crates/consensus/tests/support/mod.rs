@@ -126,6 +126,7 @@ impl Setup {
         Block {
             rules: Rules::CURRENT,
             extensions: 0,
+            planned: 0,
             round,
             height: parent.height.next(),
             parent: parent.hash,

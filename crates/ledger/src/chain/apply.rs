@@ -47,7 +47,9 @@ impl Begun {
         block.code.let_go();
         receipt_bytes += block.outcome.heap_bytes() as u64;
         receipts.push(std::mem::take(&mut block.outcome.receipts).into());
-        let has_work = block.unfinished.is_some() || block.world.lines.has_ready()?;
+        let has_work = block.unfinished.is_some()
+            || block.left_to_fold > 0
+            || block.world.lines.has_ready()?;
         let can_extend = has_work && shares::has_room_to_extend(&block);
         Ok(Self { block, parent, extensions, receipts, receipt_bytes, can_extend })
     }
@@ -64,7 +66,7 @@ impl Begun {
     }
 
     /// The same block with one more extension: a further helping of effort for its waiting calls,
-    /// and for a step that effort has cut short.
+    /// for a step that effort has cut short, and for folding.
     pub fn extended(&self) -> Result<Self> {
         if !self.can_extend {
             return Ok(self.clone());

@@ -28,6 +28,8 @@ pub(crate) struct Unfinished {
     pub(crate) position: usize,
     /// What is left of its offer.
     pub(crate) fuel: Fuel,
+    /// Whether it tips or is reserved. Any other gets only what no call and no folding needs.
+    pub(crate) is_favoured: bool,
 }
 
 /// A block while it is applied.
@@ -41,6 +43,8 @@ pub(crate) struct Block {
     pub(crate) outcome: Outcome,
     pub(crate) continuations: Vec<Continuation>,
     pub(crate) unfinished: Option<Unfinished>,
+    /// How many more credits extensions may fold.
+    pub(crate) left_to_fold: u64,
     /// What the fee account gets when the block ends.
     pub(crate) fees: Amount,
     /// What a call's first run is offered.
@@ -89,6 +93,7 @@ impl Block {
             outcome: Outcome::default(),
             continuations: Vec::new(),
             unfinished: None,
+            left_to_fold: 0,
             fees: Amount::ZERO,
             first_step: (procedures.first_run)(params).to_fuel(),
             free_places: 0,

@@ -11,7 +11,7 @@
 use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::engine::block::{Block, Unfinished};
-use crate::engine::scheduler::shares::{CREDITS_AT_ONCE, sure};
+use crate::engine::scheduler::shares::{CREDITS_AT_ONCE, has_time_to_spare, sure};
 use crate::runtime::execution::{Ending, Execution, FrozenPages};
 use crate::world::prepaid::Progress;
 use crate::world::schedule::Live;
@@ -39,6 +39,7 @@ impl Block {
         let mut spare = block_units - Units(members * step_units.0);
         let queue = (self.procedures.queue)(&mut self.world)?;
         let is_favoured = queue.first().map_or(Ok(false), |first| self.is_favoured(first))?;
+        let has_time_to_spare = has_time_to_spare(&self.world, self.world.schedule.count());
         if !is_favoured {
             self.effort.offer(self.effort.left() / members.max(1));
         } else if self.world.rulebook.counts_chunks {
@@ -58,9 +59,9 @@ impl Block {
             let Stepped { after, taken, is_cut_short } =
                 self.step(live, step, units.to_fuel(), is_timed)?;
             pooled_bytes -= if after.is_none() { its_bytes } else { 0 };
-            if is_cut_short && is_favoured {
+            if is_cut_short && (is_favoured || has_time_to_spare) {
                 let (position, fuel) = (self.continuations.len(), units.to_fuel() - taken);
-                self.unfinished = Some(Unfinished { contract, position, fuel });
+                self.unfinished = Some(Unfinished { contract, position, fuel, is_favoured });
             }
             let passes_on = after.is_none() && (!is_timed || self.effort.is_on_offer());
             spare = if passes_on { units - taken.to_units().max(step_units) } else { Units::ZERO };
@@ -73,14 +74,17 @@ impl Block {
     }
 
     /// One that neither tips nor is reserved would have every node's idle time for next to nothing.
-    /// So it gets no extension, and no more effort than each guaranteed step might claim.
+    /// So on a busy chain it gets no extension, and no more effort than each guaranteed step might claim.
     fn is_favoured(&mut self, Live { call, .. }: &Live) -> Result<bool> {
         Ok(call.tip > Amount::ZERO || self.world.is_reserved(call)?)
     }
 
     /// Goes on with a step that was cut short. It stays one step.
     pub(crate) fn resume_step(&mut self) -> Result<()> {
-        let Some(unfinished) = self.unfinished.take() else { return Ok(()) };
+        let is_idle = self.left_to_fold == 0 && !self.world.lines.has_ready()?;
+        let Some(unfinished) = self.unfinished.take_if(|it| it.is_favoured || is_idle) else {
+            return Ok(());
+        };
         let live = self.world.schedule.live(unfinished.contract)?.clone();
         let step = live.progress.steps;
         let Stepped { after, taken, is_cut_short } =

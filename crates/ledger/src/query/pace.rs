@@ -5,7 +5,7 @@
 
 use marrowgate_types::{Fuel, MAX_EXTENSIONS, Units};
 
-use crate::engine::scheduler::shares::{Shares, sure};
+use crate::engine::scheduler::shares::{Shares, has_time_to_spare, sure};
 use crate::world::World;
 
 /// The extensions that an estimate counts on. An idle node with a fast core runs them all.
@@ -24,10 +24,9 @@ impl Work {
         Self { fuel: Fuel(1), effort: world.rulebook.rates.instruction }
     }
 
-    /// Its units in one block. Only a call that `is_favoured`, by a tip or a reservation, gets `extensions`.
+    /// Its units in one block. On a busy chain, only a call that `is_favoured`, by a tip or a reservation, gets `extensions`.
     pub(crate) fn pace(self, world: &World, is_favoured: bool, extensions: u64) -> Units {
-        let due = world.schedule.count().div_ceil(world.charter.params.step_gap_blocks);
-        self.among(due.max(1), world, is_favoured, extensions)
+        self.among(world.schedule.count().max(1), world, is_favoured, extensions)
     }
 
     /// The same with no other computation live.
@@ -35,12 +34,13 @@ impl Work {
         self.among(1, world, is_favoured, extensions)
     }
 
-    /// A call that is not favoured gets no more effort than each of the block's guaranteed `steps`.
-    fn among(self, steps: u64, world: &World, is_favoured: bool, extensions: u64) -> Units {
+    /// A call that is not favoured gets no more effort than each of the block's guaranteed steps.
+    fn among(self, live: u64, world: &World, is_favoured: bool, extensions: u64) -> Units {
         let (shares, params) = (Shares::of(world), &world.charter.params);
         let effort = match is_favoured {
             true => shares.steps.max(sure(world)) + extensions * shares.extension,
-            false => shares.steps / steps,
+            false if has_time_to_spare(world, live) => shares.steps + extensions * shares.extension,
+            false => shares.steps / live.div_ceil(params.step_gap_blocks),
         };
         let fuel = u128::from(effort) * u128::from(self.fuel.0) / u128::from(self.effort.max(1));
         let most = params.block_units.to_fuel();

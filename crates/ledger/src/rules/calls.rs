@@ -37,12 +37,19 @@ pub(crate) struct CallRules {
     /// Whether cheap new calls keep their effort: the lines get less at scale, and a dear call leaves
     /// room for the far cheaper ones behind it.
     pub(crate) shields_cheap_calls: bool,
+    /// Whether extensions take over most folding at scale, and go on with a step that offers nothing if
+    /// little else is live.
+    pub(crate) extends_all_long_work: bool,
 }
 
 pub(super) const FIRST: CallRules = CallRules::all(false);
 pub(super) const FIFTH: CallRules = CallRules::all(true);
-pub(super) const SIXTH: CallRules =
-    CallRules { upgrades_lock_callees: false, shields_cheap_calls: true, ..FIFTH };
+pub(super) const SIXTH: CallRules = CallRules {
+    upgrades_lock_callees: false,
+    shields_cheap_calls: true,
+    extends_all_long_work: true,
+    ..FIFTH
+};
 
 impl CallRules {
     const fn all(holds: bool) -> Self {
@@ -58,6 +65,7 @@ impl CallRules {
             names_cancels: holds,
             upgrades_lock_callees: true,
             shields_cheap_calls: false,
+            extends_all_long_work: false,
         }
     }
 }

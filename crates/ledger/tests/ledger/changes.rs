@@ -163,6 +163,7 @@ fn a_block_enters_an_epoch_only_with_the_proof_of_its_own_branchs_decision() {
         producer: ProducerId(0),
         continuations: Vec::new(),
         extensions: 0,
+        planned: 0,
         batches: Vec::new(),
         handover: handover.map(Box::new),
     };

@@ -1,7 +1,7 @@
 //! A leader who has time runs more of the waiting calls than every block must.
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
-use marrowgate_types::{Hash, MAX_EXTENSIONS, Params, Units};
+use marrowgate_types::{Hash, MAX_EXTENSIONS, Params, Rules, Units};
 
 use crate::crowd::{crowded, story};
 use crate::puppet::*;
@@ -91,20 +91,31 @@ fn the_current_rules_schedule_a_crowd_as_they_always_have() {
 }
 
 #[test]
-fn extensions_go_only_to_a_step_that_tips_or_is_reserved() {
+fn among_many_computations_extensions_go_only_to_a_step_that_tips_or_is_reserved() {
     let fast = Params { block_time_ms: 200, block_units: Units(200_000), ..Params::default() };
-    let used = [(0, false), (1, false), (0, true)].map(|(tip, is_reserved)| {
-        let mut chain = Sandbox::with_params(fast.clone());
-        let contract = puppets(&mut chain, 1, 0)[0];
+    let used = |rules, others: usize, tip, is_reserved| {
+        let mut chain = funded_under(rules, fast.clone());
+        let mut contracts = puppets(&mut chain, 1 + others, 0);
+        let contract = contracts.remove(0);
+        contracts.iter().for_each(|&it| _ = send(&mut chain, bob(), script().forever().on(it)));
+        (0..10).for_each(|_| _ = chain.block());
         if is_reserved {
             chain.reserve(&[contract]);
         }
-        send(&mut chain, alice(), tipped(script().idle(500_000).on(contract), tip));
+        send(
+            &mut chain,
+            alice(),
+            tipped(capped(script().idle(500_000).on(contract), 600_000), tip),
+        );
         chain.extensions = MAX_EXTENSIONS;
         (0..2).for_each(|_| _ = chain.block());
         chain.state().computations().unwrap()[0].used.0
-    });
-    assert!((18_000..25_000).contains(&used[0]) && used[1] > 200_000 && used[1] == used[2]);
+    };
+    assert!((18_000..25_000).contains(&used(Rules::FIFTH, 0, 0, false)));
+    assert!(used(Rules::CURRENT, 0, 0, false) > 200_000);
+    let [plain, tipping, reserved] =
+        [(0, false), (1, false), (0, true)].map(|it| used(Rules::CURRENT, 20, it.0, it.1));
+    assert!(plain < 25_000 && tipping > 195_000 && tipping == reserved, "{plain} {tipping}");
 }
 
 #[test]

@@ -99,3 +99,19 @@ fn reading_a_contracts_balance_counts_the_unfinished_payouts_that_name_it() {
     let added = [Rules::CURRENT, Rules::FOURTH].map(|it| effort(it, true) - effort(it, false));
     assert_eq!(added, [20 * 300, 0]);
 }
+
+#[test]
+fn at_scale_most_folding_is_left_to_extensions_and_none_of_it_changes_a_balance() {
+    let (block_units, ordinary_units) = (Units(5_000_000), Units(6_000_000));
+    let params = Params { block_time_ms: 500, block_units, ordinary_units, ..Params::default() };
+    let [bare, extended, before] = [(Rules::CURRENT, 0), (Rules::CURRENT, 2), (Rules::FIFTH, 2)]
+        .map(|(rules, extensions)| {
+            let mut chain = funded_under(rules, params.clone());
+            let contract = puppets(&mut chain, 1, 1 << 60)[0];
+            chain.extensions = extensions;
+            let folded = folded_after(&mut chain, contract, script().pay_many(100_000, 1));
+            assert!((0..100_000).step_by(997).all(|it| chain.balance(member(it)).0 == 1));
+            folded.len()
+        });
+    assert!((5..=7).contains(&bare) && extended == 1 && before >= 4, "{bare} {extended} {before}");
+}

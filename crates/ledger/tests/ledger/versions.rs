@@ -74,6 +74,7 @@ fn a_chain_begins_on_the_rules_that_its_genesis_names_and_otherwise_on_rules_4()
                 producer: ProducerId(0),
                 continuations: Vec::new(),
                 extensions: 0,
+                planned: 0,
                 batches: Vec::new(),
                 handover: None,
             };

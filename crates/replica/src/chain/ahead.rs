@@ -1,9 +1,11 @@
 //! Running ahead of the slot: the part of the next block that its parent's state alone decides.
 //!
 //! The ledger counts every instruction as the slowest possible, so honest calls leave the machine idle.
-//! While calls wait or a step is unfinished, and there is time, a node therefore runs *extensions*,
-//! one job each. A leader names those that it had finished in good time. The others have run a
-//! little further, so they mostly have them too. A node that lacks some runs them between the jobs
+//! While calls wait, a step is unfinished or credits are unfolded, a node therefore runs *extensions*,
+//! one job each, as many as the parent has [planned](super::room). A leader names those that it had
+//! finished in good time. Without a plan, as before rules 6, each node runs all that it has time for.
+//!
+//! A node that lacks some runs them between the jobs
 //! of other blocks, and soon gives up unless a majority has voted for the block. So a leader who
 //! names too many loses its round, and the slot goes to the next.
 
@@ -12,6 +14,7 @@ use std::sync::{Arc, OnceLock};
 use marrowgate_ledger::{Begun, State};
 use marrowgate_types::{BlockHash, BlockRef, Continuation, MAX_EXTENSIONS, Timestamp, Units};
 
+use super::room::Room;
 use super::{Around, Chain};
 use crate::chain::tree::{Candidate, Stage};
 use crate::{Halt, JobKind};
@@ -20,6 +23,8 @@ use crate::{Halt, JobKind};
 /// the start of running ahead until the slot. So a node that is half as fast still votes in time. After a
 /// heavy block the window is short, which leaves the processor to the next block's signatures.
 const NAMED: u64 = 50;
+/// It also names planned ones, if they have taken at most this percentage of what it expected.
+const AS_EXPECTED: u64 = 130;
 /// Every node starts a further extension within this.
 const RUN: u64 = 90;
 /// A leader who is this late names none, since the voters were probably still at work on the parent.
@@ -69,8 +74,17 @@ impl Beginnings {
     ) {
         let extends = self.0.iter().map_while(OnceLock::get).last().is_some_and(Begun::can_extend);
         let weight = u64::from(extends) * EXTENSION_UNITS_PER_MS * parent.params().block_time_ms;
+        let (is_first, began_ms) = (self.get(0).is_none(), around.io.uptime_ms);
         let work = move || self.advance(&parent, extensions).map(|()| self);
-        around.run_block(JobKind::Begin, Units(weight), work, then);
+        around.run_block(JobKind::Begin, Units(weight), work, move |chain, around, beginnings| {
+            let (room, took_ms) = (&mut chain.execution.room, around.io.uptime_ms - began_ms);
+            if is_first {
+                room.began(around.io.params, took_ms);
+            } else if extends {
+                room.extended(around.io.params, took_ms);
+            }
+            then(chain, around, beginnings);
+        });
     }
 }
 
@@ -96,9 +110,21 @@ pub(super) struct Ahead {
     last_job_ms: u64,
     /// The extensions that a block of this node would name.
     named: u8,
+    /// The extensions that the parent has planned.
+    planned: Option<u8>,
+    /// What this node's jobs had lately taken when it started.
+    expected: Room,
 }
 
 impl Ahead {
+    /// Whether the others will probably have the `extensions` that this node has just finished.
+    fn is_in_good_time(&self, extensions: u8, uptime_ms: u64) -> bool {
+        let expected_ms = self.expected.ahead_ms(self.state.params(), extensions);
+        let is_as_planned = self.planned.is_some()
+            && 100 * (uptime_ms - self.started_ms) <= AS_EXPECTED * expected_ms;
+        self.is_within(if is_as_planned { RUN } else { NAMED }, uptime_ms)
+    }
+
     fn is_within(&self, percent: u64, uptime_ms: u64) -> bool {
         100 * (uptime_ms - self.started_ms) < percent * self.window_ms
     }
@@ -115,9 +141,9 @@ impl Chain {
         let awake_child =
             |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
         if !self.tree.candidates().any(awake_child)
-            && self.begun_after(around, parent, Naming::None).is_some()
+            && self.begun_after(around, parent, Naming::None, 0).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
-            && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
+            && let Some(ended) = ahead.ended.filter(|&ended| ended < ahead.planned.unwrap_or(MAX_EXTENSIONS))
             && ahead.beginnings.get(ended).is_some_and(Begun::should_extend)
             && ahead.is_within(RUN, around.io.uptime_ms)
             // One that ran into the slot would hold up the block's own transactions.
@@ -127,12 +153,13 @@ impl Chain {
         }
     }
 
-    /// The continuations and extensions for a child of `parent`, once the former have been run.
+    /// The continuations and at `most` so many extensions for a child of `parent`, once the former have been run.
     pub(crate) fn begun_after(
         &mut self,
         around: &mut Around<'_>,
         parent: BlockRef,
         naming: Naming,
+        most: u8,
     ) -> Option<(Vec<Continuation>, u8)> {
         if let Some(ahead) = self.execution.ahead.as_ref().filter(|it| it.parent == parent.hash) {
             let late_ms = around.io.now.ms_since(ahead.slot_start);
@@ -142,6 +169,7 @@ impl Chain {
                 Naming::Few if !is_late => ahead.named / 4,
                 _ => 0,
             };
+            let extensions = extensions.min(most);
             let begun = ahead.ended.and_then(|_| ahead.beginnings.get(extensions))?;
             return Some((begun.continuations().to_vec(), extensions));
         }
@@ -158,6 +186,8 @@ impl Chain {
             is_running: false,
             last_job_ms: 0,
             named: 0,
+            planned: self.execution.last_plan.filter(|it| it.0 == parent.hash).map(|it| it.1),
+            expected: self.execution.room,
         });
         self.run_beginning(around, 0);
         None
@@ -217,7 +247,7 @@ impl Chain {
                 let Some(ahead) = chain.execution.ahead.as_mut().filter(is_same) else { return };
                 (ahead.ended, ahead.is_running) = (Some(extensions), false);
                 ahead.last_job_ms = around.io.uptime_ms - began_ms;
-                if ahead.is_within(NAMED, around.io.uptime_ms) {
+                if ahead.is_in_good_time(extensions, around.io.uptime_ms) {
                     ahead.named = extensions;
                 }
             },

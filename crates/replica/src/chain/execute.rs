@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use marrowgate_ledger::{Ledger, State};
 use marrowgate_store::intact;
-use marrowgate_types::{Block, BlockHash, BlockRef, Height, Units};
+use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
+use super::room::Room;
 use super::{Around, Chain};
 use crate::chain::recovery::restore;
 use crate::chain::tree::{Candidate, Executed, Stage, Stored, agree};
@@ -24,6 +25,9 @@ const UNSYNCED_DEPTH: u64 = 3;
 pub(super) struct Execution {
     pub(super) ahead: Option<Ahead>,
     pub(super) lagging: BTreeMap<BlockHash, Lagging>,
+    pub(super) room: Room,
+    /// The last block whose execution began, and the extensions that it plans, if its rules have plans.
+    pub(super) last_plan: Option<(BlockHash, u8)>,
     restoring: bool,
     /// The weight of the last block executed.
     pub(super) last_weight: Units,
@@ -168,6 +172,8 @@ impl Chain {
         self.execution.last_weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
+        self.execution.last_plan = (block.rules >= Rules::SIXTH).then_some((hash, block.planned));
+        let began_ms = around.io.uptime_ms;
         let (ledger, most_bytes) = (self.ledger.clone(), self.checkpoints.most_backlog_bytes);
         let work = move || {
             ledger.store().wait_for_room(most_bytes);
@@ -177,7 +183,8 @@ impl Chain {
             JobKind::Execute,
             self.execution.last_weight,
             work,
-            move |chain, _, stage| {
+            move |chain, around, stage| {
+                chain.execution.room.executed(around.io.params, around.io.uptime_ms - began_ms);
                 let Some(candidate) = chain.tree.get_mut(hash) else { return };
                 if let Stage::Invalid(reason) = stage {
                     let Block { round, producer, .. } = *candidate.block;

@@ -9,6 +9,7 @@
 //! | `execute` | logs and executes a candidate that has all its batches |
 //! | `ahead` | runs what the parent alone decides, before the slot |
 //! | `capacity` | how heavy a block the producers can run in time |
+//! | `room` | how many extensions they have time for |
 //! | `commit` | moves held candidates onto the trunk, and makes blocks final |
 //! | `checkpoint`, `plan` | writes state to disk, and frees old state |
 //!
@@ -23,6 +24,7 @@ mod execute;
 mod gather;
 mod plan;
 pub(crate) mod recovery;
+mod room;
 pub(crate) mod tree;
 
 use std::collections::BTreeSet;

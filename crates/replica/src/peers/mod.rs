@@ -79,6 +79,10 @@ pub(crate) struct Link {
     /// How often it has asked for a place since the last heartbeat.
     pub(crate) joins: u32,
     pub(crate) flushes: Flushes,
+    /// How many extensions it says that it has time for.
+    pub(crate) room: Option<u8>,
+    /// What it was last told of this node's room, and at which uptime.
+    pub(crate) told_room: Option<(u8, u64)>,
     /// Whether it has said that it or a node above it is nearly full, and whether it was told so.
     pub(crate) is_full: bool,
     pub(crate) was_told_full: bool,

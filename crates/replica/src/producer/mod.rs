@@ -427,7 +427,7 @@ impl Producer {
     pub(crate) fn propose(
         &mut self,
         rules: Rules,
-        (continuations, extensions): (Vec<Continuation>, u8),
+        (continuations, extensions, planned): (Vec<Continuation>, u8, u8),
         batches: Vec<BatchHash>,
         handover: Option<Box<Handover>>,
     ) {
@@ -442,6 +442,7 @@ impl Producer {
             producer,
             continuations,
             extensions,
+            planned,
             batches,
             handover,
         };

@@ -346,6 +346,7 @@ impl Replica {
                 self.note_holdings(from);
                 self.help_producer(from);
             }
+            Message::Room(extensions) => link.room = Some(extensions),
             Message::Pulse(pulse) => self.hear_pulse(from, pulse),
             Message::UpToDate => {
                 if let Role::Follower(follower) = &mut self.role {

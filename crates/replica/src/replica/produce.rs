@@ -1,6 +1,7 @@
 //! Where a producer's part meets the rest of the node.
 
 use marrowgate_consensus as consensus;
+use marrowgate_types::{MAX_EXTENSIONS, Rules};
 
 use super::Replica;
 use crate::chain::Naming;
@@ -83,8 +84,11 @@ impl Replica {
             0 => Naming::All,
             _ => Naming::None,
         };
-        let begun =
-            self.with_chain(|chain, around| chain.begun_after(around, turn.parent, naming))?;
+        let planned = self.chain.plan_extensions(&self.port.io(), &self.peers);
+        // The parent's leader may have planned more than the producers have room for.
+        let most = planned.map_or(MAX_EXTENSIONS, |it| it + 1);
+        let (continuations, extensions) =
+            self.with_chain(|chain, around| chain.begun_after(around, turn.parent, naming, most))?;
         if self.with_mempool(|mempool, around| mempool.awaits_batch(around, turn.came_ms)) {
             return None;
         }
@@ -99,6 +103,8 @@ impl Replica {
         let handover = self.succession.handover(turn.round.epoch());
         let handover =
             handover.filter(|it| it.epoch() > epoch.number).map(|it| Box::new((**it).clone()));
+        let planned = planned.filter(|_| epoch.rules >= Rules::SIXTH).unwrap_or(0);
+        let begun = (continuations, extensions, planned);
         self.role.producer_mut()?.propose(epoch.rules, begun, batches, handover);
         Some(())
     }

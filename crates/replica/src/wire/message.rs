@@ -112,6 +112,9 @@ pub enum Message {
     Abridged(crate::Abridged),
     /// The sender lacks the votes for the abridged proposal of this round, and asks for the whole.
     Unabridge(marrowgate_types::Round),
+    /// Between producers, and only from rules 6 on, since earlier releases cannot read it: how many
+    /// extensions the sender has time for in a block.
+    Room(u8),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -245,6 +248,7 @@ impl Message {
             | Self::Handovers { .. }
             | Self::Abridged(_)
             | Self::Unabridge(_)
+            | Self::Room(_)
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -274,6 +278,7 @@ impl Message {
             Self::Handovers { .. } => "handovers",
             Self::Abridged(_) => "abridged",
             Self::Unabridge(_) => "unabridge",
+            Self::Room(_) => "room",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",

@@ -46,7 +46,7 @@ pub(super) struct Money {
     codes: BTreeMap<Address, Hash>,
     upgrades: BTreeMap<TxId, (Hash, Hash)>,
     /// Of each contract's open upgrades, the last to name a basis, unless another has since been ended or has landed,
-    /// or the chain was restarted.
+    /// its sender has cancelled an unused nonce, or the chain was restarted.
     wanted: BTreeMap<Address, TxId>,
     are_upgradable: bool,
     pub(super) dividends: BTreeSet<String>,
@@ -125,6 +125,13 @@ impl Money {
                 self.paid.extend(large.contains_key(&id).then_some(id));
                 if let (&Kind::Cancel { nonce, .. }, None) = (&receipt.kind, receipt.failure()) {
                     self.nonces.entry((receipt.sender, nonce)).or_insert(block.block.rules);
+                }
+                if let (Kind::Cancel { ended: None, .. }, None) = (&receipt.kind, receipt.failure())
+                {
+                    // The cancel of an unused nonce withdraws all its sender's orders.
+                    let own =
+                        self.calls.iter().filter(|((sender, _), _)| *sender == receipt.sender);
+                    self.wanted.retain(|_, wanted| own.clone().all(|(_, id)| id != wanted));
                 }
                 let again = || violation!(P7Money, "{id} takes effect again in block {height}");
                 let body = bodies.get(&id).filter(|_| fresh).ok_or_else(again)?;

@@ -207,6 +207,31 @@ fn a_slow_producer_that_takes_most_transactions_is_not_left_behind_by_extensions
 }
 
 #[test]
+fn leaders_name_the_planned_extensions_and_a_slow_producer_without_clients_keeps_up() {
+    let mut net = Net::with(4, 0, |params, _| params.block_time_ms = 500);
+    let slow = net.deploy_loop(Units(2_000));
+    net.nodes.iter_mut().for_each(|node| node.processor = Processor::SMALL);
+    net.nodes[0].processor.unit_ns *= 3;
+    net.run_slots(2);
+    let flood: Vec<_> = (0..1_500).map(|_| net.sign(slow.clone())).collect();
+    assert!(net.submit(1, flood).iter().all(Result::is_ok));
+    net.run_slots(5);
+    let before = net.updates(1).len();
+    for _ in 0..6 {
+        net.run_slots(1);
+        let lag = net.final_height(1).saturating_sub(net.final_height(0));
+        assert!(lag <= 1, "it is {lag} blocks behind");
+    }
+    let counts =
+        Vec::from_iter(net.updates(1)[before..].iter().filter_map(|update| match update {
+            Update::Confirmed(logged) => Some((logged.block.extensions, logged.block.planned)),
+            _ => None,
+        }));
+    let is_as_planned = |pair: &[(u8, u8)]| pair[1].0 == pair[0].1 && pair[1].0 > 0;
+    assert!(counts.len() >= 6 && counts.windows(2).all(is_as_planned), "{counts:?}");
+}
+
+#[test]
 fn the_chain_waits_for_voters_that_return_from_a_long_stall_and_hardly_outrun_it() {
     let mut net = Net::with(5, 0, |_, settings| settings.sync_gap_blocks = 10_000);
     net.run_slots(4);

@@ -33,6 +33,7 @@ fn empty_child(net: &Net, follower: usize, round: Round) -> (Arc<Block>, BlockRe
     let block = Block {
         rules: Rules::CURRENT,
         extensions: 0,
+        planned: 0,
         handover: None,
         round,
         height,

@@ -50,6 +50,7 @@ pub(super) fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlo
     let block = Arc::new(Block {
         rules: Rules::FIRST,
         extensions: 0,
+        planned: 0,
         handover: None,
         round: Round(8),
         height: Height(7),

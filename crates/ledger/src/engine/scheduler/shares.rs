@@ -37,7 +37,8 @@ pub(crate) struct Shares {
     block: u64,
     /// Folding: a sixteenth of the slot, or a fortieth of a short one.
     least_folding: u64,
-    /// The same, and up to three tenths at scale, or half of that if calls are ready.
+    /// The same, and up to three tenths at scale, or half of that if calls are ready. From rules 6 on,
+    /// extensions fold instead.
     folding: u64,
     /// The steps: four tenths, and down to two at scale, where extensions give them more. Half of that
     /// if calls are ready.
@@ -89,14 +90,24 @@ pub(crate) fn twice_staged(world: &World) -> u64 {
     2 * world.charter.params.block_units.to_fuel().0 / world.rulebook.prices.transfer.base.0
 }
 
-/// Folds published credits as far as `share` lasts.
+/// Whether so few computations are `live` that extensions go on with one that neither tips nor is reserved.
+pub(crate) fn has_time_to_spare(world: &World, live: u64) -> bool {
+    world.rulebook.calls.extends_all_long_work && live <= world.charter.params.step_gap_blocks
+}
+
+/// Folds published credits as far as `share` lasts, and gives how many more the block may fold.
 ///
 /// Credits that were staged while others waited to be folded bring their own effort. So whoever keeps
 /// paying cannot make the backlog grow for ever, and a lone payout's landing is not felt.
-fn fold(block: &mut Block, share: u64) -> Result<()> {
+fn fold(block: &mut Block, share: u64) -> Result<u64> {
     let (rates, fresh) = (&block.world.rulebook.rates, block.world.accounts.layers.take_fresh());
-    let mut left = twice_staged(&block.world) + fresh;
     block.effort.offer(share + fresh * (rates.credit + rates.row));
+    fold_on_offer(block, twice_staged(&block.world) + fresh)
+}
+
+/// Folds up to `left` credits while effort is on offer, and gives how many more could be.
+fn fold_on_offer(block: &mut Block, mut left: u64) -> Result<u64> {
+    let rates = &block.world.rulebook.rates;
     while left > 0 && block.effort.is_on_offer() && block.world.accounts.layers.has_backlog() {
         let count = left.min(CREDITS_AT_ONCE as u64);
         let folded = block.world.accounts.fold(count)?;
@@ -104,7 +115,7 @@ fn fold(block: &mut Block, share: u64) -> Result<()> {
         block.effort.spend(rates.credit * count + reaching + rates.lookup * folded.namesakes);
         left = if folded.has_come_round { 0 } else { left - count };
     }
-    Ok(())
+    Ok(if block.world.accounts.layers.has_backlog() { left } else { 0 })
 }
 
 /// Gives `for_steps` to the steps, or half of it if calls are ready, and the rest of `size` to the lines.
@@ -136,7 +147,14 @@ pub(crate) fn ahead(block: &mut Block) -> Result<()> {
     // The lines give way first, and then folding. Both keep a part, so that neither ever stops.
     let (debt, of_lines) = (block.world.facts.debts()?.effort, shares.helping - shares.steps);
     let folding = if block.world.lines.has_ready()? { shares.folding / 2 } else { shares.folding };
-    fold(block, folding.saturating_sub(debt.saturating_sub(of_lines)).max(shares.least_folding))?;
+    if block.world.rulebook.calls.extends_all_long_work && shares.folding > shares.least_folding {
+        block.left_to_fold = fold(block, shares.least_folding)?;
+    } else {
+        fold(
+            block,
+            folding.saturating_sub(debt.saturating_sub(of_lines)).max(shares.least_folding),
+        )?;
+    }
     let size = shares.helping - of_lines.min(debt);
     helping(block, size, shares.steps, |it| it.run_continuations(true))?;
     block.effort = Effort::new(&block.world, block.effort.spent());
@@ -149,11 +167,13 @@ pub(crate) fn has_room_to_extend(block: &Block) -> bool {
     block.ahead_on_bytes < 10 * tenth(&block.world)
 }
 
-/// Goes on with a step that was cut short, and releases more calls.
+/// Goes on with a step that was cut short, releases more calls, and folds with what those leave.
 pub(crate) fn extend(block: &mut Block) -> Result<()> {
     let size = Shares::of(&block.world).extension;
     let kept = std::mem::replace(&mut block.effort, Effort::new(&block.world, 0));
     helping(block, size, size, Block::resume_step)?;
+    block.effort.offer(size.saturating_sub(block.effort.spent()));
+    block.left_to_fold = fold_on_offer(block, block.left_to_fold)?;
     block.effort = kept;
     Ok(())
 }

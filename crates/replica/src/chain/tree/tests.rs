@@ -23,6 +23,7 @@ impl Forest {
             Arc::new(Block {
                 rules: Rules::CURRENT,
                 extensions: 0,
+                planned: 0,
                 handover: None,
                 round,
                 height,

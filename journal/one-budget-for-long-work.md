@@ -1,0 +1,39 @@
+# One budget for long work
+
+[docs/internals/ledger.md](../docs/internals/ledger.md#extensions) has the rule. `crates/replica/src/chain/room.rs` has the code.
+
+## The problem
+
+On [the large day](where-the-time-goes.md#the-large-day), work ahead of the slot took up to 1,500 ms a block, whatever room the voters had. From the dividend on, the slower producers fell behind without limit.
+
+- Every node ran extensions for 90% of its spare time, and the leader named those of its first 50%. The rest was thrown away. A prototype that loaded 2 million members took 0.86 cores, and 0.55 without that waste.
+- The leader went by its own speed. A fast one named more than a slow voter could run.
+- Folding and a released line took up to 1,500 ms of effort in every block, with no extension at all.
+
+## The decision
+
+1. Each producer times its jobs, and reports how many extensions fit 70% of a slot. One that is behind reports none.
+2. A leader plans for all but the slowest tenth, and its block carries that plan for the next block. Every node runs just those.
+3. At scale, a block must fold only for a sixteenth of its slot, and has three tenths for steps and lines. The rest is left to extensions.
+4. While at most 20 computations are live, one without a tip gets the extensions that nothing else needs.
+
+All four need rules 6. Under earlier rules, and so on any chain that has a node of 0.5.0, nothing changes and no report is sent.
+
+## The options
+
+None of these was built, so the reasons are not measured.
+
+| Option | Why not |
+| --- | --- |
+| The next leader announces its count in a message | Followers would need it relayed, and a lost message would put extensions after the proposal |
+| Every node works the count out from the reports | Reports arrive at different times, so some voters would lack an extension in many blocks |
+| Run one more than the parent named | That wastes one in every three to five |
+| Follow the very slowest producer | One that lies or is syncing would stop all extensions. The floor of a quarter of the median bounds that |
+| Smaller shares for a chain without scale too | A line there shrinks with no extension under any load that the chain could carry, which is worth keeping |
+| Extensions for any computation without a tip | The large day's 499 endless ones would take every node's spare time all day |
+
+The plan costs one byte in a block, and comes a block late. So the leader still names an extension only if it ended in the first half of its time, or about when expected.
+
+## Measured
+
+In the simulator, one of four producers has a third of the others' speed during a flood of calls. It stays within a block of them, and every block names just what its parent planned.
