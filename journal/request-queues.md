@@ -66,3 +66,48 @@ The first rule was late, since everything on its way still joined the queue. Wit
 In the simulator the longest wait is now 1.9 slots through 12 followers of one producer, and 2.5 through four producers and their 12 followers.
 
 Seeds 0 to 1,499 passed, and so did the two that had caught the earlier rules.
+
+## Each later change
+
+| Change | Without | With |
+| --- | --- | --- |
+| A thread for requests on every core: reads a second beside 2,000 payments | 20,372 | 23,999 |
+| the same: final a second, of 10,000 lone payments | 8,069 | 9,325 |
+| the same: µs for a lone payment at 2,000 a second | 152; 167 | 166; 179 |
+| A node admits again as soon as a block has made room: final a second, with a pool of 1.2 blocks | 5,345 | 5,595 |
+| the same with the usual pool: the p99 of the admitted, in slots | 2.3 | 2.7 |
+
+So the second thread costs a light load about 8%, probably in wake-ups, and reopening costs the admitted 0.4 slots, since the pool is full for longer.
+Questions about a transaction at first shared the payments' queue. They are never refused, so a crowd of them could have had every payment refused. They now have their own. That was not reproduced.
+
+## Against 0.5.0
+
+Release builds of `3d28b970` and of this design ran in turn, three times each for 20 s, with the same bench. The machine was an idle AMD EPYC of 32 cores **without** AVX-512 IFMA, and the first four trials ran side by side on separate cores.
+The new figures include posts that are held until final. No run that ended had a wrong answer.
+
+| One producer of 2 cores | 0.5.0 | Now |
+| --- | --- | --- |
+| `lone`: µs for a payment | 358; 365; 311 | 206; 203; 206 |
+| `lone-peak`: final a second, of 10,000 | 1,524; 1,504; 1,629 | 9,885; 9,886; 9,871 |
+| its p99, ms | over 21,000 | 591; 518; 524 |
+| `crowd`: final a second, of 30,000 | 1,238; 1,195; 1,836 | 15,913; 16,024; 14,715 |
+| the p99 of the admitted, ms | over 21,000 | 1,393; 1,356; 1,495 |
+| `reads`: answered a second, of 25,000 | 18,486; no report; 21,343 | 24,612; 24,564; 24,596 |
+| payments a second beside them, of 2,000 | 0; no report; 225 | 1,969; 1,969; 2,026 |
+| their p99, ms | over 27,000 | 473; 387; 374 |
+| `peak`: transfers a second | 67,190; no report; 65,630 | no report; 68,730; no report |
+
+A run gave no report if it had not ended after 45 s. None of `peak --cores 8` did, with either release. In `peak` the bench itself was 9 to 10 s late, so its waits say nothing about the node.
+
+## The roofline, and what is left
+
+A lone payment is a read and a held post. A server with no state takes 16 to 19 µs for a read and 55 to 62 for a payment, on a processor with IFMA. There the node took 135 µs at 2,000 a second, and 80 in a crowd.
+
+| At 2,000 a second | Share |
+| --- | ---: |
+| requests, of which a fifth is the kernel | 59% |
+| signatures | 15% |
+| the inbox; the replica; upkeep; execution | 6 to 7% each |
+
+No function in the threads for requests has over 2.5%, so only a server without hyper would gain much. None was built.
+In lists, signatures take 46%, the inbox 16%, execution 15% and requests 12%. The inbox is still one thread, and batches are still decoded. The blocks of `peak` hold only 279,000 transfers a second, so that trial cannot show more on any number of cores.

@@ -43,7 +43,7 @@ pub(super) fn class(request: &Request<Incoming>) -> (Class, usize) {
     }
     match request.uri().path() {
         path if path.starts_with(ACCOUNTS) => (Class::Read, 1),
-        path if path.starts_with(SUBMIT) && request.method() == Method::GET => (Class::Payment, 1),
+        path if path.starts_with(SUBMIT) && request.method() == Method::GET => (Class::Status, 1),
         _ => (Class::Other, 1),
     }
 }

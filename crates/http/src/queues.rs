@@ -29,9 +29,11 @@ const LONE_BYTES: usize = 1 << 10;
 /// What a request is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Class {
-    /// A lone transaction, or a question about one.
+    /// A lone transaction.
     Payment,
     List,
+    /// A question about one. It is never refused, so a crowd of them must not queue ahead of payments.
+    Status,
     /// A read of an account, which is what crowds ask for.
     Read,
     /// Any other. Whoever follows the blocks asks one at a time, and would never catch up behind a crowd.
@@ -39,8 +41,8 @@ pub(super) enum Class {
 }
 
 impl Class {
-    /// In the order in which they are begun. A round of all takes a thread about 8 ms.
-    const SHARES: [usize; 4] = [128, 128, 64, 32];
+    /// In the order in which they are begun. A round of all takes a thread about 10 ms.
+    const SHARES: [usize; 5] = [128, 128, 64, 64, 32];
 
     /// The class of a submission of so many `bytes`, and the requests that it counts as.
     pub(super) fn of_submission(bytes: usize) -> (Self, usize) {
