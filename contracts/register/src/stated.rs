@@ -23,6 +23,10 @@ const MAX_WAITING: usize = 2_000;
 #[collection]
 const TAKEN: Map<Address, Taken> = Map::new(b'N');
 
+/// By a key: the number and the id of the member whose lost key the board last called it.
+#[collection]
+const LOSERS: Map<Address, (u64, Id)> = Map::new(b'+');
+
 /// Their votes with the key are void only while the statement that took it stands.
 #[data]
 struct Taken {
@@ -67,6 +71,7 @@ impl Edit {
         );
         let last = FORMER.get(&lost).or_fail("no member has ever had this address");
         give_key(lost, number);
+        LOSERS.insert(&lost, &(number, stored_id(id)));
         if !last.cause.retires() {
             FORMER.insert(&lost, &Departure { cause: Cause::Moved, ..last });
         }
@@ -210,6 +215,8 @@ fn give_key(key: Address, number: u64) {
         _ => REGISTER.loser_of(&key) == Some(last.number()),
     };
     let owner = FORMER.get(&key).filter(is_owner).map(|it| (it.number(), it.id));
+    let owner =
+        owner.or_else(|| LOSERS.get(&key).filter(|it| REGISTER.loser_of(&key) == Some(it.0)));
     match owner.or_else(|| TAKEN.get(&key).map(|it| (it.from, it.id))) {
         Some((from, id)) if from != number => {
             deny_key(key, from, &id);

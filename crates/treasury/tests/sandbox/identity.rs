@@ -201,6 +201,10 @@ fn a_vote_counts_unless_the_board_has_denied_its_key_when_the_ballot_closes() {
     let (away, back) = (correct("007", NEW), correct("007", OLD));
     let (takes, gives_up) = (correct("bob", OLD), correct("bob", NEWER));
     let leaves = Change::Leave { id: "007".into() };
+    // Bob's row had the key last, and the board then calls it 007's lost key.
+    let regained = |then: &[Change]| {
+        [&[away.clone(), takes.clone(), gives_up.clone(), lose("007", OLD)], then].concat()
+    };
     for (changes, shares) in [
         (vec![away.clone()], 0),
         (vec![rename("007", "7"), correct("7", NEW), Change::Remove { id: "7".into() }], 0),
@@ -217,7 +221,12 @@ fn a_vote_counts_unless_the_board_has_denied_its_key_when_the_ballot_closes() {
         (vec![leaves.clone(), lose("bob", OLD)], 0),
         (vec![leaves.clone(), takes.clone(), gives_up.clone()], 90),
         (vec![leaves, takes.clone(), gives_up.clone(), takes.clone()], 0),
-        (vec![away.clone(), takes, gives_up], 0),
+        (vec![away.clone(), takes.clone(), gives_up.clone()], 0),
+        (regained(&[]), 90),
+        (regained(&[lose("bob", OLD)]), 0),
+        (regained(&[lose("bob", OLD), lose("007", OLD)]), 90),
+        (regained(std::slice::from_ref(&takes)), 0),
+        (regained(&[takes.clone(), gives_up.clone()]), 90),
     ] {
         let mut chain = paid_and_asked();
         chain.vote(OLD, "b", YES);
