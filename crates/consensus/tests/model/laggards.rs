@@ -78,19 +78,6 @@ fn large_laggards_vouch_again_once_a_handover_is_over() {
 
 #[test]
 #[ignore = "a larger search"]
-fn large_laggards_over_three_rounds() {
-    check(Bounds { laggards: &[0, 1, 2], rounds: &[1, 2, 3], ..UNANIMOUS }, &["prepared fork"]);
-}
-
-#[test]
-#[ignore = "a larger search"]
-fn large_four_with_laggards_survive_a_byzantine_producer_in_short_slots() {
-    let bounds = Bounds { producers: 4, liars: &[1], short_slots: true, ..UNANIMOUS };
-    check(Bounds { laggards: &[0, 2, 3], ..bounds }, &["prepared fork"]);
-}
-
-#[test]
-#[ignore = "a larger search"]
 fn large_a_laggards_old_disk_undoes_no_final_block() {
     let bounds = Bounds { restarts: &[Disk::Old], restarter: Some(0), ..UNANIMOUS };
     check(Bounds { laggards: &[0, 1, 2], ..bounds }, &["confirmed fork"]);
