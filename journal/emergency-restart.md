@@ -1,7 +1,7 @@
 # Going on when a third of the producers are gone
 
 A change needs a final block, so a chain that had lost a third of its keys could never remove them. [The manual](../docs/tasks/recovery.md) says what operators do now,
-and [consensus.md](../docs/internals/timelines.md#chains-of-earlier-releases) has the rules. This is why they are as they are. The options that lost were only reasoned about, and not built.
+and [consensus.md](../docs/internals/old-data.md#chains-of-earlier-releases) has the rules. This is why they are as they are. The options that lost were only reasoned about, and not built.
 
 ## One round of signatures
 
