@@ -36,4 +36,19 @@ The plan costs one byte in a block, and comes a block late. So the leader still 
 
 ## Measured
 
+`scenarios/quick day` on one producer of 2 cores, in a debug build on a crowded machine. The four changes were measured together, in one run each.
+
+| | Before | After |
+| --- | --- | --- |
+| processor time of the set-up, which loads a million members, s | 34.9 | 24.2 |
+| that set-up, s | 64 | 65 |
+| cores during the day | 0.62 | 0.61 |
+| p99; worst 10 s, ms | 2,513; 2,713 | 2,528; 2,703 |
+
+The run after [parked 1,067 calls](bugs/ordinary-calls-are-parked-in-a-surge.md), and so failed the bench. Another passed it with a p99 of 2,877 ms, while tests ran beside it.
+So the waste is gone, but a lone producer's wait has not moved: its extensions were never on the senders' path.
+
+**Shorter slots do move it.** Before this change, the same day with slots of 500 ms had a p99 of 629, 683, 712 and 746 ms, for 0.74 to 0.86 cores. All parked some calls. A fifth run, beside a build, was overloaded and had 8,800 ms.
+Streaming a block's order was not built, since it could save only the 120 to 270 ms that this day's transactions take to apply, and their commit. A profile of execution was flat: checking claims' keys took about 6%, and no other function more.
+
 In the simulator, one of four producers has a third of the others' speed during a flood of calls. It stays within a block of them, and every block names just what its parent planned.

@@ -22,4 +22,8 @@ All were reproduced in the ledger. Which of them parked the calls of the two lar
 **Fix,** under rules 6. At scale the steps and the lines get three tenths, and extensions give them the rest. A dear call leaves room for the far cheaper ones that follow it, up to three quarters of the new calls' effort. A chain at scale with short slots counts its units in 2 s.
 A higher floor for new calls was not chosen, since a block could then count as more than its slot.
 
+The first form of that rule also kept room for calls to a locked contract, which never use it. One quick day then parked 1,067 calls, probably for that reason.
+
+**Still open.** With slots of 500 ms the quick day still parked 99 and 703 calls, as its 100 computations started. The likely cause is the fourth: the room that a dear call leaves does not count the cheaper ones' modules.
+
 **Test.** `a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload` in `crates/ledger/tests/ledger/effort.rs` has each case. Rules 5 park calls in each.

@@ -271,6 +271,17 @@ fn a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload() {
 }
 
 #[test]
+fn cheap_calls_to_a_locked_contract_take_no_room_from_dearer_ones() {
+    let mut chain = Sandbox::new();
+    let contracts = puppets(&mut chain, 2, 0);
+    send(&mut chain, alice(), script().forever().on(contracts[0]));
+    chain.block();
+    let dearer = send_many(&mut chain, 500, &burning(contracts[1]));
+    send_many(&mut chain, 5_000, &capped(script().on(contracts[0]), 40));
+    assert!(!chain.block().parked().any(|id| dearer.contains(&id)));
+}
+
+#[test]
 fn at_scale_a_line_gives_way_for_one_block_after_a_heavy_one() {
     let ordinary_units = Units(24_000_000);
     let mut chain = Sandbox::with_params(Params { ordinary_units, ..Params::default() });

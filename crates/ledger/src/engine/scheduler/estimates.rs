@@ -2,6 +2,7 @@
 
 use marrowgate_types::{Transaction, Units};
 
+use crate::Result;
 use crate::world::World;
 
 /// A call's refund and receipt, and taking it out of a line. A call that never waited counts the
@@ -21,20 +22,23 @@ pub(crate) fn of_first_run(world: &World, bytes_to_load: u64, max_units: Units) 
 }
 
 /// The new calls that a block has yet to reach: what their first runs can count as, by the power of two
-/// of their units.
+/// of their units. Those that will wait anyway need no room.
 #[derive(Clone, Default)]
 pub(crate) struct Coming(Vec<u64>);
 
 impl Coming {
-    pub(crate) fn of(world: &World, transactions: &[&Transaction]) -> Self {
+    pub(crate) fn of(world: &mut World, transactions: &[&Transaction]) -> Result<Self> {
         if !world.rulebook.calls.shields_cheap_calls {
-            return Self::default();
+            return Ok(Self::default());
         }
         let mut efforts = vec![0; 1 + Self::class(world, Units(u64::MAX))];
         for call in transactions.iter().filter_map(|it| it.body().action.call()) {
-            efforts[Self::class(world, call.max_units)] += of_first_run(world, 0, call.max_units);
+            if !world.would_wait(call.contract)? {
+                efforts[Self::class(world, call.max_units)] +=
+                    of_first_run(world, 0, call.max_units);
+            }
         }
-        Self(efforts)
+        Ok(Self(efforts))
     }
 
     fn class(world: &World, max_units: Units) -> usize {

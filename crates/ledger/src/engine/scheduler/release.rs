@@ -76,7 +76,8 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     let (code_hash, cancels, bytes_to_load) = row.unwrap_or((Hash::ZERO, 0, 0));
     let most = estimates::of_first_run(world, bytes_to_load, call.max_units);
     let units = call.max_units.min(block.first_step.to_units()).0;
-    let for_cheaper = block.coming.reach(world, call.max_units);
+    let is_due = row.is_some() && !world.would_wait(contract)?;
+    let for_cheaper = if is_due { block.coming.reach(world, call.max_units) } else { 0 };
     let needed = (ROOM * most).max(2 * block.dearest_unit * units) + for_cheaper;
     // The cheaper ones get a part of the first half too, since the second may have no room to load their modules.
     let offered = block.effort.offered();
@@ -86,7 +87,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     let prices = world.charter.rules;
     call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, flags });
     // A call to no contract has no line to wait in, and fails at once.
-    let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
+    let (lane, wait) = if row.is_none() || has_room && is_due {
         let (left, before) = (block.effort.left(), block.effort.unforeseen());
         let tried = begin(block, &call, input, false)?;
         // Nothing foretells a run's bytes or depth. So the first such run must not take the second
