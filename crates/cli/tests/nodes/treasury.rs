@@ -589,7 +589,7 @@ fn a_member_who_lost_a_key_is_moved_then_votes_and_reads_a_statement() {
     let statement = office.run("member", &format!("treasury statement {treasury}"));
     assert_eq!((&statement["member"], &statement["shares"]), (&json!("m00002"), &json!("3")));
     assert_eq!(statement["balance"], json!(Amount(500_000) - fee));
-    let vote = json!({ "ballot": "agm", "weight": "3", "total_shares": "10", "choice": "against", "marks": ["against"] });
+    let vote = json!({ "ballot": "agm", "weight": "3", "total_shares": "10", "choice": "against", "marks": ["against"], "tracker": null });
     assert_eq!(statement["ballots"], json!([vote]));
     let (text, _) = office.text(&format!("treasury statement {treasury} m00002"));
     assert!(text.contains("q1: 3.000000 = 10.000000 × 3 / 10"), "{text}");
