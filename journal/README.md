@@ -211,6 +211,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time of dividend day and the large day go, and how far is it from the limit? |
 | [large-day-on-one-node](large-day-on-one-node.md) | What does the surge cost one node, and how does a newcomer fetch 25 million members in time? |
 | [real-members](real-members.md) | How does the bench behave as members do, from several machines, and what does 0.5.0 then carry? |
+| [large-day-on-rules-6](large-day-on-rules-6.md) | Where does the large day stand with real members on 60 machines, and what gives way first? |
 | [runs-of-the-first-release](runs-of-the-first-release.md) | What were the figures of release 0.1.0, and their methods? |
 | [runs-of-later-releases](runs-of-later-releases.md) | What were those of 0.2.0 and 0.3.0? |
 
