@@ -120,5 +120,7 @@ test("stopping another device freezes the account until both agree", async (t) =
   assert.deepEqual((await own.keys()).frozen_by, [key]);
   await own.press("End the dispute");
   await until(async () => (await own.keys()).frozen_by?.length === 0);
+  // The page learns of the thaw a moment after the chain has it.
+  await own.page.getByText("Your account is frozen").first().waitFor({ state: "hidden" });
   await omits(own, /is frozen/);
 });
