@@ -63,6 +63,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Consensus(consensus::Message::Proposal(Arc::new(proposal))),
         Message::Consensus(consensus::Message::Vote(vote)),
         Message::Room(3),
+        Message::Full(true),
         Message::Status(Status { endpoint: Some("a:1".into()), ..Status::default() }),
         Message::Handovers { handovers: vec![handover.into()], settled: None },
         Message::Handovers { handovers: vec![restart.into()], settled: None },

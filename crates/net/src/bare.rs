@@ -3,8 +3,8 @@
 use std::io;
 
 use futures_util::future::try_join_all;
-use marrowgate_replica::{Lane, PROTOCOL_VERSIONS};
 use marrowgate_types::{ChainId, SecretKey};
+use marrowgate_wire::{Lane, PROTOCOL_VERSIONS};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
-use marrowgate_replica::MAX_ENDPOINT_BYTES;
+use marrowgate_wire::MAX_ENDPOINT_BYTES;
 use serde::{Deserialize, Serialize};
 
 /// A host's name or address and a port. A name is looked up at each dial.

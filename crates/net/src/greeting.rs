@@ -14,6 +14,7 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, ChainId, Timeline, TimelineTag, encode};
+use marrowgate_wire::Version;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -106,12 +107,16 @@ impl Greeting {
         self
     }
 
-    /// The latest version that both ends speak.
-    fn agree(&self, theirs: &Self) -> Result<u16, HandshakeError> {
-        let version = self.version.min(theirs.version);
-        let is_common = version >= self.earliest_version.max(theirs.earliest_version);
+    /// The latest version that both ends speak, if they have one in common.
+    pub(super) fn version_with(&self, theirs: &Self) -> Version {
+        Version(self.version.min(theirs.version))
+    }
+
+    fn agree(&self, theirs: &Self) -> Result<(), HandshakeError> {
+        let is_common =
+            self.version_with(theirs).0 >= self.earliest_version.max(theirs.earliest_version);
         let apart = HandshakeError::Version { theirs: theirs.version, ours: self.version };
-        is_common.then_some(version).ok_or(apart)
+        is_common.then_some(()).ok_or(apart)
     }
 
     /// Reads the encoding, without judging it.
@@ -139,8 +144,7 @@ impl Greeting {
         self.agree(&start)?;
         socket.read_exact(&mut bytes[Self::FIXED_BYTES..]).await?;
         let theirs = Self::decode(&bytes);
-        let version = self.agree(&theirs)?;
-        tracing::trace!(version, peer = %theirs.key, "agreed on a protocol");
+        self.agree(&theirs)?;
         if theirs.chain.0[..SHARED_BYTES] != self.chain.0[..SHARED_BYTES] {
             return Err(HandshakeError::Chain { theirs: theirs.chain, ours: self.chain });
         }

@@ -159,7 +159,7 @@ impl Transport {
             connection.flush().await?;
         }
         let link_id = LinkId { incarnation: theirs.incarnation, dialler: self.greeting.key, dial };
-        self.adopt(theirs.key, link_id, lanes, dialled)?;
+        self.adopt(&theirs, link_id, lanes, dialled)?;
         Ok(theirs.key)
     }
 
@@ -237,7 +237,7 @@ impl Transport {
             if widens {
                 return self.accept_stripes(key, link_id, lanes);
             }
-            let adopted = self.adopt(key, link_id, lanes, None);
+            let adopted = self.adopt(&theirs, link_id, lanes, None);
             adopted.unwrap_or_else(|error| tracing::debug!("dropped a link: {error}"));
         } else {
             partial.push_back(link);

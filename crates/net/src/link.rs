@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use marrowgate_os::send_evenly;
-use marrowgate_replica::{Allowance, Pace};
-use marrowgate_types::Address;
+use marrowgate_types::{Address, Allowance};
+use marrowgate_wire::Pace;
 use prometheus_client::metrics::counter::Counter;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;

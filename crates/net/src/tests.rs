@@ -22,15 +22,15 @@ const REFUSED: &[u8] = b"a frame that the handler refuses";
 
 #[derive(Debug)]
 enum Heard {
-    Connected(Address, Option<String>),
+    Connected(Address, Option<String>, Version),
     DialFailed,
     Disconnected,
     Frame(Vec<u8>, FramePermit),
 }
 
 impl Handler for mpsc::UnboundedSender<Heard> {
-    fn connected(&self, peer: Address, dialled: Option<String>) {
-        let _ = self.send(Heard::Connected(peer, dialled));
+    fn connected(&self, peer: Address, version: Version, dialled: Option<String>) {
+        let _ = self.send(Heard::Connected(peer, dialled, version));
     }
 
     fn dial_failed(&self, _: String) {
@@ -141,9 +141,9 @@ impl End {
         self.transport.dial(other.endpoint.clone());
         let dialled = Some(other.endpoint.clone());
         assert!(
-            matches!(self.next().await, Heard::Connected(k, d) if k == other.address && d == dialled)
+            matches!(self.next().await, Heard::Connected(k, d, _) if k == other.address && d == dialled)
         );
-        assert!(matches!(other.next().await, Heard::Connected(k, None) if k == self.address));
+        assert!(matches!(other.next().await, Heard::Connected(k, None, _) if k == self.address));
     }
 
     fn send(&self, to: &End, lane: usize, frame: impl Into<Bytes>) {
@@ -347,10 +347,13 @@ async fn another_chain_or_version_is_refused_with_the_reason() {
 
 #[tokio::test]
 async fn nodes_that_have_one_version_in_common_link() {
-    for versions in [4..=5, 2..=3] {
-        let (a, mut b) = (End::on(0, "test", versions).await, End::new(1).await);
+    for (versions, common) in [(4..=5, Version(4)), (2..=3, Version(3))] {
+        let (mut a, mut b) = (End::on(0, "test", versions).await, End::new(1).await);
         a.transport.dial(b.endpoint.clone());
         until(|| a.is_linked_to(&b)).await;
+        for end in [&mut a, &mut b] {
+            assert!(matches!(end.next().await, Heard::Connected(.., it) if it == common));
+        }
         a.send(&b, 0, "hello");
         while !matches!(b.next().await, Heard::Frame(..)) {}
     }
@@ -363,7 +366,7 @@ async fn two_nodes_that_dial_each_other_at_once_keep_the_same_link() {
         a.transport.dial(b.endpoint.clone());
         b.transport.dial(a.endpoint.clone());
         for end in [&mut a, &mut b] {
-            while !matches!(end.next().await, Heard::Connected(_, Some(_))) {}
+            while !matches!(end.next().await, Heard::Connected(_, Some(_), _)) {}
         }
         until(|| a.origin_of(&b).is_some() && a.origin_of(&b) == b.origin_of(&a)).await;
         a.send(&b, 0, "hello");
@@ -377,7 +380,7 @@ async fn dialling_a_linked_peer_or_oneself_changes_nothing() {
     let before = b.origin_of(&a);
     for (endpoint, address) in [(a.endpoint.clone(), a.address), (b.endpoint.clone(), b.address)] {
         b.transport.dial(endpoint);
-        assert!(matches!(b.next().await, Heard::Connected(k, Some(_)) if k == address));
+        assert!(matches!(b.next().await, Heard::Connected(k, Some(_), _) if k == address));
     }
     assert_eq!(b.origin_of(&a), before);
     assert_eq!(b.transport.links.lock().len(), 1);
@@ -511,7 +514,7 @@ async fn a_node_with_a_list_links_only_to_producers_and_listed_keys_whichever_si
     assert!(matches!(guarded.next().await, Heard::DialFailed));
     stranger.transport.dial(guarded.endpoint.clone());
     // The stranger hears that it has dialled, and then that the link is gone.
-    while !matches!(stranger.next().await, Heard::Connected(_, Some(_))) {}
+    while !matches!(stranger.next().await, Heard::Connected(_, Some(_), _)) {}
     while stranger.is_linked_to(&guarded) {
         stranger.next().await;
     }

@@ -11,10 +11,7 @@ use marrowgate_store::trust::{MarkPlace, Start};
 use marrowgate_types::{BlockRef, Committees, Genesis, Hash, Lineage, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Restarts;
-
-/// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
-pub type Endpoint = String;
+use crate::{Endpoint, Restarts};
 
 /// Part of the archive's format.
 const SEGMENT_BLOCKS: u64 = 64;

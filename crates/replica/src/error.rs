@@ -8,7 +8,7 @@ use marrowgate_types::{
     BadCertificate, BadWarrant, BlockHash, Hash, Height, Nonce, Rules, Timeline,
 };
 
-use crate::{LogError, MAX_MESSAGE_BYTES, StoreError};
+use crate::{LogError, StoreError};
 
 /// Why a node cannot go on. Its disk is left fit for a restart.
 #[derive(Debug, thiserror::Error)]
@@ -128,8 +128,6 @@ pub enum Refusal {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadMessage {
-    #[error("the message has {0} bytes, and the limit is {MAX_MESSAGE_BYTES}")]
-    TooLarge(usize),
     #[error("the message cannot be decoded: {0}")]
     Undecodable(#[from] std::io::Error),
     #[error("the message breaks the protocol: {0}")]

@@ -13,6 +13,8 @@ pub enum Event {
     Connected {
         /// Who is at the other end. A dial may also reach this node itself.
         peer: Peer,
+        /// What the two have agreed to speak.
+        version: crate::Version,
         /// The endpoint of the [`Action::Dial`] that this answers.
         dialled: Option<Endpoint>,
     },

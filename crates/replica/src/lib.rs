@@ -10,7 +10,6 @@
 //!
 //! | Part | Job |
 //! | --- | --- |
-//! | `wire` | the messages between nodes |
 //! | `peers` | what is known of each link, and the heartbeat |
 //! | `chain` | the block tree and its epochs: logs, executes, commits and checkpoints blocks |
 //! | `pin` | what a node on a blank disk must see before it believes a chain |
@@ -50,14 +49,13 @@ mod sync;
 mod testing;
 mod time;
 mod view;
-mod wire;
 
-pub use config::{Config, Endpoint, Settings};
+pub use config::{Config, Settings};
 pub use emergency::Restarts;
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Event};
 pub use job::{Done, Job, JobKind, Queue};
-pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, window_ms};
+pub use limits::window_ms;
 pub use marrowgate_archive::{
     ArchiveMessage, BlockStore, Holding, Holdings, Item, Lookup, Need, Report as HistoryReport,
     Seal, Supply, has_pieces,
@@ -67,6 +65,11 @@ pub use marrowgate_store::{
     BlockLog, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary, create_producer, trust,
 };
 pub use marrowgate_types::{Allowance, Peer};
+pub use marrowgate_wire::{
+    Abridged, Endpoint, Exchange, Lane, MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, Message,
+    PROTOCOL_VERSIONS, Pace, Packet, Place, Pulse, Request, Response, Status, Strain, Tending,
+    Version, Vitals, wide_connections,
+};
 pub use overlay::follower_wait_ms;
 pub use pin::PIN_FILE;
 pub use pool::inbox::{Pool, has_unreadable_inbox};
@@ -76,8 +79,4 @@ pub use stages::{Lap, StageTimes, WaitStage};
 pub use time::{AsOf, Moment, Now};
 pub use view::{
     Activity, Condition, Counters, PassedOn, PeerView, ProducerView, Relation, Tip, Update, View,
-};
-pub use wire::{
-    Abridged, Exchange, Lane, Message, PROTOCOL_VERSIONS, Pace, Packet, Place, Pulse, Request,
-    Response, Status, Strain, Tending, Vitals, wide_connections,
 };

@@ -2,8 +2,6 @@
 
 use marrowgate_types::{Params, Units};
 
-/// No message is larger.
-pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// A message of many items takes no further item once it has this many bytes.
 pub(crate) const FULL_MESSAGE_BYTES: usize = 2 << 20;
 /// The same for a message of transactions, which a follower may send too.
@@ -16,8 +14,6 @@ pub(crate) const MAX_RECEIPTS: usize = 1_024;
 pub(crate) const MAX_HOLDS: usize = 4_096;
 /// The most chunks of state in one request.
 pub(crate) const MAX_CHUNKS_ASKED: usize = 1_024;
-/// The longest endpoint.
-pub const MAX_ENDPOINT_BYTES: usize = 255;
 /// The most endpoints in one referral.
 pub(crate) const MAX_REFERRALS: usize = 16;
 /// A follower has few sources, and one far and lossy connection carries about 250 kB a second. So one

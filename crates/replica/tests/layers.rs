@@ -10,7 +10,7 @@ const LEDGER: [&str; 12] = [
     "chain", "query", "sandbox",
 ];
 
-const REPLICA: [&str; 26] = [
+const REPLICA: [&str; 25] = [
     "testing",
     "time",
     "limits",
@@ -20,7 +20,6 @@ const REPLICA: [&str; 26] = [
     "sample",
     "stages",
     "job",
-    "wire",
     "view",
     "past",
     "event",

@@ -38,5 +38,5 @@ async fn producers_link_over_a_round_trip_of_a_second() {
         }
     });
     assert_eq!(near.transport.make_link(&front, Caller::Mesh).await.found, Some(far.address));
-    assert!(matches!(far.next().await, Heard::Connected(key, None) if key == near.address));
+    assert!(matches!(far.next().await, Heard::Connected(key, None, _) if key == near.address));
 }

@@ -15,7 +15,7 @@ use marrowgate_net::{FramePermit, Handler, Handling, Transport};
 use marrowgate_os::{Checker, Naps, clocks, moment};
 use marrowgate_replica::{
     Action, BadMessage, Event, Halt, JobKind, Message, Packet, Peer, Refusal, Replica, Update,
-    Verifier, View,
+    Verifier, Version, View,
 };
 use marrowgate_types::{Address, Claim, SharedEpochs};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
@@ -134,8 +134,8 @@ impl Links {
 }
 
 impl Handler for Links {
-    fn connected(&self, key: Address, dialled: Option<String>) {
-        self.report(Event::Connected { peer: self.peer(key), dialled });
+    fn connected(&self, key: Address, version: Version, dialled: Option<String>) {
+        self.report(Event::Connected { peer: self.peer(key), version, dialled });
     }
 
     fn dial_failed(&self, endpoint: String) {

@@ -35,8 +35,8 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) use self::lag::Lag;
 pub(crate) use self::pulses::{Around, Pulses};
 pub(crate) use self::timekeeper::Timekeeper;
-use crate::wire::{Reach, Word};
 use crate::{Moment, Now, Peer, Pulse};
+use marrowgate_wire::{Reach, Word};
 
 /// The most words of one peer that are kept until their blocks are reached.
 const MAX_UNREACHED: usize = 8;

@@ -6,8 +6,8 @@ use super::{Dates, Trail, Witnesses};
 use crate::io::Io;
 use crate::limits::heartbeat_ms;
 use crate::peers::Peers;
-use crate::wire::{Reach, Word};
 use crate::{Action, AsOf, Message, Moment, Now, Peer, Place, Pulse, Update, window_ms};
+use marrowgate_wire::{Reach, Word};
 
 /// A producer's followers get newer word at most this often, and pass it on at once.
 const FEED_GAP_MS: u64 = 250;

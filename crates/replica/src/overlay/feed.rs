@@ -15,8 +15,8 @@ use crate::chain::tree::Tree;
 use crate::io::{BUNDLE_BYTES, Io};
 use crate::limits::{MAX_HOLDS, batch_interval_ms};
 use crate::peers::{Link, Peers};
-use crate::wire::pace::forwarded_bytes_per_s;
 use crate::{Action, Allowance, HeldBatch, Message, PassedOn, Peer, Place, Update};
+use marrowgate_wire::forwarded_bytes_per_s;
 
 /// A producer gathers batches for this long, or up to a bundle. A follower passes them on at once.
 const GATHER_MS: u64 = 20;

@@ -9,7 +9,9 @@ use marrowgate_types::{Address, Params, Round};
 pub(crate) use self::heartbeat::Heartbeat;
 use crate::io::Io;
 use crate::limits::heartbeat_ms;
-use crate::{Action, Counters, Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status};
+use crate::{
+    Action, Counters, Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status, Version,
+};
 
 /// A node is quiet once it has missed this many heartbeats.
 const QUIET_BEATS: u64 = 3;
@@ -51,6 +53,7 @@ impl Flushes {
 /// One link. Times are the replica's uptime.
 #[derive(Debug, Default)]
 pub(crate) struct Link {
+    pub(crate) version: Version,
     pub(crate) status: Status,
     pub(crate) since_ms: u64,
     pub(crate) heard_ms: u64,
@@ -144,10 +147,11 @@ pub(crate) struct Peers {
 
 impl Peers {
     /// Notes that a link is up, and says whether it is a new one.
-    pub(crate) fn open(&mut self, io: &Io<'_>, peer: Peer) -> bool {
+    pub(crate) fn open(&mut self, io: &Io<'_>, peer: Peer, version: Version) -> bool {
         let is_new = peer != io.me && !self.links.contains_key(&peer);
         if is_new {
-            let link = Link { since_ms: io.uptime_ms, heard_ms: io.uptime_ms, ..Link::default() };
+            let (since_ms, heard_ms) = (io.uptime_ms, io.uptime_ms);
+            let link = Link { version, since_ms, heard_ms, ..Link::default() };
             self.links.insert(peer, link);
         }
         is_new

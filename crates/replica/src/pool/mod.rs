@@ -277,7 +277,6 @@ impl Mempool {
             Exchange::Piece(piece) => self.take_piece(around, from, piece),
             Exchange::Receipts(names) => {
                 for name in names {
-                    around.take_notice(from, name);
                     self.outbox.receipt(around, from, name);
                 }
             }

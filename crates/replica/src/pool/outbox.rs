@@ -21,8 +21,8 @@ use crate::chain::batches::{Batches, waiting_batch_bytes};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, fill, window_ms};
 use crate::pool::inbox::{BULKY_BYTES, Class, Pending};
-use crate::wire::pace::forwarded_bytes_per_s;
 use crate::{Allowance, HeldBatch, LoggedBlock, Message, Peer, Pool, WaitStage};
+use marrowgate_wire::forwarded_bytes_per_s;
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.
 const LEAD_MS: u64 = 70;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use marrowgate_types::{Claim, ProducerId};
 
 use super::{Around, Exchange, Mempool};
-use crate::wire::pace::chain_bytes_per_s;
-use crate::wire::piece::{Digest, Label, Piece};
 use crate::{Allowance, HeldBatch, JobKind, Message, Peer};
+use marrowgate_wire::chain_bytes_per_s;
+use marrowgate_wire::{Digest, Label, Piece};
 
 /// Pieces that have not made a batch in this time never will.
 const LIFE_MS: u64 = 5_000;

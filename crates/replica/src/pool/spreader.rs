@@ -13,8 +13,8 @@ use super::window::Window;
 use super::{Around, Exchange};
 use crate::io::Io;
 use crate::limits::{batch_interval_ms, blocks_in, window_ms};
-use crate::wire::piece::{Piece, least_needed};
 use crate::{HeldBatch, Message, Peer};
+use marrowgate_wire::{Piece, least_needed};
 
 /// A whole batch up to this size gets no receipts, which would cost nearly as much as it does.
 pub(super) const SMALL_BYTES: usize = 4 << 10;

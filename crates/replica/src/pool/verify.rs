@@ -14,15 +14,15 @@ use marrowgate_types::{
 
 use crate::chain::batches::{CANCEL_KINDS, Checked};
 use crate::limits::{
-    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HANDOVERS, MAX_HOLDS,
-    MAX_RECEIPTS, MAX_REFERRALS, batch_weight,
+    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_HANDOVERS, MAX_HOLDS, MAX_RECEIPTS,
+    MAX_REFERRALS, batch_weight,
 };
 use crate::succession::has_had_seat;
-use crate::wire::piece::Piece;
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
     Tending,
 };
+use marrowgate_wire::{MAX_ENDPOINT_BYTES, Piece};
 
 /// Checks messages and transactions before they reach the replica, on any thread.
 #[derive(Debug, Clone)]
@@ -215,6 +215,7 @@ impl Verifier {
             Message::Mempool(Exchange::Kept { .. }) => {}
             Message::Ask { .. }
             | Message::UpToDate
+            | Message::Full(_)
             | Message::Tending(Tending::Beat)
             | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {

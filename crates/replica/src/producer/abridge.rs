@@ -13,8 +13,8 @@ use marrowgate_types::{Certificate, Committees, ProducerId, Round, Vote};
 
 use crate::io::Io;
 use crate::peers::{Link, Peers};
-use crate::wire::Subject;
 use crate::{Abridged, Message, Peer};
+use marrowgate_wire::Subject;
 
 /// A proposal up to this size fits one packet, and goes whole.
 const PACKET_BYTES: usize = 1_400;

@@ -8,8 +8,8 @@ use super::{Replica, Role};
 use crate::freshness::readiness::{self, Change};
 use crate::freshness::{Around, Pulses};
 use crate::pool::Mempool;
-use crate::wire::Reach;
 use crate::{Activity, JobKind, Peer, Place, Pulse, Update};
+use marrowgate_wire::Reach;
 
 impl Replica {
     pub(super) fn with_pulses(&mut self, work: impl FnOnce(&mut Pulses, &mut Around<'_>)) {

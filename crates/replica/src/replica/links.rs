@@ -3,13 +3,13 @@
 use marrowgate_types::MAX_PRODUCERS;
 
 use super::Replica;
-use crate::{Endpoint, Message, Peer};
+use crate::{Endpoint, Message, Peer, Version};
 
 impl Replica {
-    pub(super) fn connected(&mut self, peer: Peer, dialled: Option<Endpoint>) {
+    pub(super) fn connected(&mut self, peer: Peer, version: Version, dialled: Option<Endpoint>) {
         if !self.is_known_as(peer) {
             self.peers.disconnect(&mut self.port.io(), peer, "a seat has changed hands");
-        } else if self.peers.open(&self.port.io(), peer) {
+        } else if self.peers.open(&self.port.io(), peer, version) {
             // This goes first, since the status makes a peer show its handovers. Any peer gets it, since
             // the link may last until a halt, in which those are believed.
             self.show_final(vec![peer]);

@@ -197,7 +197,7 @@ impl Replica {
         self.port.pass_due = true;
         match event {
             Event::Tick => {}
-            Event::Connected { peer, dialled } => self.connected(peer, dialled),
+            Event::Connected { peer, version, dialled } => self.connected(peer, version, dialled),
             Event::DialFailed { endpoint } => self.dial_ended(&endpoint, None),
             Event::Addresses(endpoints) => self.remember(endpoints),
             Event::OtherTimeline(tag) => self.meet_timeline(tag),
@@ -347,6 +347,7 @@ impl Replica {
                 self.help_producer(from);
             }
             Message::Room(extensions) => link.room = Some(extensions),
+            Message::Full(is_full) => link.is_full = is_full,
             Message::Pulse(pulse) => self.hear_pulse(from, pulse),
             Message::UpToDate => {
                 if let Role::Follower(follower) = &mut self.role {

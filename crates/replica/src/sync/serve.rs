@@ -16,11 +16,11 @@ use marrowgate_types::{BlockHash, Hash, Height};
 use super::{Around, Syncer};
 use crate::limits::{FULL_MESSAGE_BYTES, WIDE_LAG_BLOCKS, fill_message};
 use crate::sync::{Lease, Leases};
-use crate::wire::pace::chain_bytes_per_s;
 use crate::{
     Action, Allowance, BlockLog, BlockStore, Halt, Header, HeldBatch, JobKind, Lane, Message, Peer,
     Place, Request, Response,
 };
+use marrowgate_wire::chain_bytes_per_s;
 
 /// A reply aims at this many blocks.
 pub(super) const BLOCKS_PER_REPLY: usize = 32;

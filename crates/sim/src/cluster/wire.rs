@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use marrowgate_consensus as consensus;
 use marrowgate_replica::{
-    Endpoint, Event, Lane, Message, Pace, Packet, Peer, Response, wide_connections,
+    Endpoint, Event, Lane, Message, Pace, Packet, Peer, Response, Version, wide_connections,
 };
 use marrowgate_types::{Claim, Phase};
 use rand::RngExt;
@@ -186,7 +186,11 @@ impl Cluster {
             Some(to) if self.linked(at, self.nodes[to].identity) == Some(to) => {
                 self.hand(
                     at,
-                    Event::Connected { peer: self.peer_at(at, to), dialled: Some(endpoint) },
+                    Event::Connected {
+                        peer: self.peer_at(at, to),
+                        version: Version::LATEST,
+                        dialled: Some(endpoint),
+                    },
                 );
             }
             Some(to) => self.link(at, to, Some(endpoint)),
@@ -224,7 +228,7 @@ impl Cluster {
                 pace: None,
             };
             self.nodes[at].links.insert(identity, link);
-            self.hand(at, Event::Connected { peer, dialled });
+            self.hand(at, Event::Connected { peer, version: Version::LATEST, dialled });
         }
     }
 

@@ -228,7 +228,14 @@ fn producers_that_make_blocks_final_take_no_change_of_another_branch() {
             net.replace_disk(0, MemDisk::new());
             net.start(0);
             let peer = net.peer(from);
-            net.hand(0, Event::Connected { peer, dialled: None });
+            net.hand(
+                0,
+                Event::Connected {
+                    peer,
+                    version: marrowgate_replica::Version::LATEST,
+                    dialled: None,
+                },
+            );
         }
         net.deliver(from, 0, lost.clone());
         net.run_slots(20);

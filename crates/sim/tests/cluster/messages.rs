@@ -55,7 +55,7 @@ fn a_clients_bad_transactions_are_named_one_by_one() {
 #[test]
 fn a_message_past_the_limit_is_refused_unread() {
     let too_large = Message::decode(&vec![0; MAX_MESSAGE_BYTES + 1]);
-    assert!(matches!(too_large, Err(BadMessage::TooLarge(_))));
+    assert!(too_large.unwrap_err().to_string().contains("the limit is"));
 }
 
 /// One message of each kind and size that a cluster sends while a node catches up, with its route.

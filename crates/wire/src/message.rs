@@ -1,20 +1,18 @@
 //! The wire protocol.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use marrowgate_store::Header;
+use marrowgate_archive::{ArchiveMessage, Holdings};
+use marrowgate_store::{Header, HeldBatch};
 use marrowgate_types::{
-    Block, BlockHash, Certificate, Handover, Hash, Height, ProducerId, Transaction, encode,
+    Block, BlockHash, Certificate, Handover, Hash, Height, Peer, ProducerId, Transaction, encode,
 };
 
-use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse, Tending};
-
-/// The versions of the protocol that this program speaks. A release that adds one must go on speaking
-/// the last release's, since the two run side by side until every operator has upgraded.
-pub const PROTOCOL_VERSIONS: std::ops::RangeInclusive<u16> = 4..=4;
+use crate::{Endpoint, Exchange, MAX_MESSAGE_BYTES, Pulse, Tending};
 
 /// The priority of a message. Order is kept within a lane, and not between lanes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,7 +87,7 @@ pub enum Message {
     /// Between producers, and both ways along a feed: what dates a node's knowledge.
     Pulse(Pulse),
     /// Between archives.
-    Archive(crate::ArchiveMessage),
+    Archive(ArchiveMessage),
     /// Along a link of the follower tree.
     Tending(Tending),
     /// Between producers, after a gap on their link: send your urgent batches, and then the stamp.
@@ -115,6 +113,8 @@ pub enum Message {
     /// Between producers, and only from rules 6 on, since earlier releases cannot read it: how many
     /// extensions the sender has time for in a block.
     Room(u8),
+    /// Down a feed, from version 5 on: whether the sender's pool, or that of a node above it, is nearly full.
+    Full(bool),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -146,7 +146,7 @@ pub struct Status {
     /// Whether it is a producer that has yet to get its share of history back.
     pub is_rebuilding: bool,
     /// The history that it holds.
-    pub holdings: Box<crate::Holdings>,
+    pub holdings: Box<Holdings>,
     /// Whether it is a producer that fetches from followers, because its colleagues cannot supply it.
     pub seeks_chain: bool,
     /// The sum of the round trips of the far links on that path.
@@ -163,7 +163,7 @@ pub struct Status {
 
 impl Status {
     /// Whether the node says that its log has the confirmed block at `height`.
-    pub(crate) fn has_logged(&self, height: Height) -> bool {
+    pub fn has_logged(&self, height: Height) -> bool {
         (self.oldest..=self.confirmed).contains(&height)
     }
 }
@@ -224,12 +224,14 @@ pub enum Response {
 }
 
 impl Message {
-    /// Decodes a message. It must still pass the [`Verifier`](crate::Verifier).
-    pub fn decode(bytes: &[u8]) -> Result<Self, BadMessage> {
+    /// Decodes a message. It must still pass the replica's checks.
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         if bytes.len() > MAX_MESSAGE_BYTES {
-            return Err(BadMessage::TooLarge(bytes.len()));
+            let length = bytes.len();
+            let why = format!("it has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
-        Ok(borsh::from_slice(bytes)?)
+        borsh::from_slice(bytes)
     }
 
     /// Encodes it.
@@ -249,6 +251,7 @@ impl Message {
             | Self::Abridged(_)
             | Self::Unabridge(_)
             | Self::Room(_)
+            | Self::Full(_)
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -279,6 +282,7 @@ impl Message {
             Self::Abridged(_) => "abridged",
             Self::Unabridge(_) => "unabridge",
             Self::Room(_) => "room",
+            Self::Full(_) => "full",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",

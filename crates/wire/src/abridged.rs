@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Block, BlockRef, Phase};
 
 /// What the votes of one certificate say.
-pub(crate) type Subject = (Phase, BlockRef);
+pub type Subject = (Phase, BlockRef);
 
 /// A leader's block, and which certificates justify its parent.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,45 +7,50 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_store::HeldBatch;
 use marrowgate_types::{Batch, BatchHash, Committee, Hash, MAX_TRANSACTION_BYTES, ProducerId};
-
-use crate::HeldBatch;
 
 /// No batch is longer: it is one transaction, or lighter than the largest.
 const MAX_BATCH_BYTES: usize = MAX_TRANSACTION_BYTES + 64;
 
 /// Half a hash. A relay would need a second preimage, and an author gains nothing by a collision.
-pub(crate) type Digest = [u8; 16];
+pub type Digest = [u8; 16];
 
 /// What all the pieces of one cutting say.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Label {
-    pub(crate) batch: BatchHash,
-    pub(crate) author: ProducerId,
+pub struct Label {
+    /// The batch that was cut.
+    pub batch: BatchHash,
+    /// Who cut it.
+    pub author: ProducerId,
     /// The epoch among whose producers it was cut.
-    pub(crate) epoch: u32,
-    pub(crate) length: u32,
+    pub epoch: u32,
+    /// The size of the batch's encoding.
+    pub length: u32,
     /// How many pieces restore it.
-    pub(crate) needed: u16,
+    pub needed: u16,
 }
 
 /// One producer's piece of a batch.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = find_root)]
 pub struct Piece {
-    pub(crate) label: Label,
+    /// What it is a piece of.
+    pub label: Label,
     /// Who gets it from the author, and passes it to the rest.
-    pub(crate) relay: ProducerId,
+    pub relay: ProducerId,
     /// That producer's position in the committee.
     position: u16,
-    pub(crate) bytes: Vec<u8>,
+    /// Its part of the code.
+    pub bytes: Vec<u8>,
     path: Vec<Digest>,
+    /// Names the cutting. The receiver works it out from the piece and its path.
     #[borsh(skip)]
-    pub(crate) root: Digest,
+    pub root: Digest,
 }
 
 /// Fewer pieces than this could all come from liars, who could then pass a batch off as anyone's.
-pub(crate) fn least_needed(producers: usize) -> usize {
+pub fn least_needed(producers: usize) -> usize {
     producers.div_ceil(3)
 }
 
@@ -66,7 +71,7 @@ impl Label {
 
 impl Piece {
     /// The pieces of `batch`, by producer. `needed` is less than `producers`.
-    pub(crate) fn cut(batch: &HeldBatch, needed: usize, committee: &Committee) -> Vec<Self> {
+    pub fn cut(batch: &HeldBatch, needed: usize, committee: &Committee) -> Vec<Self> {
         let (producers, epoch) = (committee.size(), committee.epoch() as u32);
         let (length, author) = (batch.sent().len() as u32, batch.author());
         let label = Label { batch: batch.hash(), author, epoch, length, needed: needed as u16 };
@@ -107,7 +112,7 @@ impl Piece {
     }
 
     /// Whether `sender` may send it, and it has the shape of a piece among that `committee`.
-    pub(crate) fn is_well_formed(&self, sender: ProducerId, committee: &Committee) -> bool {
+    pub fn is_well_formed(&self, sender: ProducerId, committee: &Committee) -> bool {
         let producers = committee.size();
         let Label { author, length, needed, .. } = self.label;
         [author, self.relay].contains(&sender)
@@ -120,7 +125,7 @@ impl Piece {
     }
 
     /// The batch, from enough well-formed pieces with one label and root, unless its author lied.
-    pub(crate) fn join(pieces: &[Arc<Self>], producers: usize) -> Option<Batch> {
+    pub fn join(pieces: &[Arc<Self>], producers: usize) -> Option<Batch> {
         let label = pieces.first()?.label;
         let needed = usize::from(label.needed);
         let all = pieces.iter().map(|piece| (usize::from(piece.position), &piece.bytes[..]));
@@ -141,8 +146,8 @@ impl Piece {
 #[cfg(test)]
 mod tests {
     use marrowgate_types::{
-        Action, Address, BatchKind, Body, ChainId, Conditions, MAX_CODE_BYTES, Nonce, Signature,
-        Transaction, encode,
+        Action, Address, BatchKind, Body, ChainId, Conditions, Epochs, Genesis, MAX_CODE_BYTES,
+        Nonce, Params, Producer, SecretKey, Signature, Timestamp, Transaction, encode,
     };
     use proptest::prelude::*;
     use rand::SeedableRng;
@@ -151,7 +156,19 @@ mod tests {
     use super::*;
 
     fn among(producers: usize) -> Committee {
-        crate::testing::epochs(producers, Default::default()).committee().clone()
+        let key = |at: usize| SecretKey::from_seed([at as u8; 32]).address();
+        let genesis = Genesis {
+            name: "test".into(),
+            time: Timestamp(0),
+            params: Params::default(),
+            fee_account: Address([1; 32]),
+            producers: (0..producers)
+                .map(|at| Producer { name: format!("p{at}"), key: key(at) })
+                .collect(),
+            allocations: Vec::new(),
+            rules: None,
+        };
+        Epochs::new(&genesis).committee().clone()
     }
 
     fn batch(code_bytes: usize) -> HeldBatch {

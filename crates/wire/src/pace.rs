@@ -35,13 +35,13 @@ impl Pace {
     pub const HANDOVERS: Self = Self { bytes_per_s: 512 << 10, ..Self::STRANGER };
 
     /// For a follower that holds a place here. Its largest message is a batch of transactions.
-    pub(crate) fn downstream(params: &Params) -> Self {
+    pub fn downstream(params: &Params) -> Self {
         let bytes_per_s = 2 * forwarded_bytes_per_s(params);
         Self { bytes_per_s, messages_per_s: 1_000, largest_bytes: 512 << 10 }
     }
 
     /// For a follower that answers this node's requests.
-    pub(crate) fn spare(params: &Params) -> Self {
+    pub fn spare(params: &Params) -> Self {
         Self { largest_bytes: MAX_MESSAGE_BYTES, ..Self::downstream(params) }
     }
 
@@ -52,11 +52,11 @@ impl Pace {
 }
 
 /// The most bytes of transactions that blocks can hold.
-pub(crate) fn chain_bytes_per_s(params: &Params) -> u64 {
+pub fn chain_bytes_per_s(params: &Params) -> u64 {
     params.ordinary_units.0.saturating_mul(1_000 * BYTES_PER_UNIT as u64) / params.block_time_ms
 }
 
 /// What a follower sends up the tree at most, for itself and all below it.
-pub(crate) fn forwarded_bytes_per_s(params: &Params) -> u64 {
+pub fn forwarded_bytes_per_s(params: &Params) -> u64 {
     chain_bytes_per_s(params).saturating_mul(2).clamp(4 << 20, 1 << 30)
 }
