@@ -97,18 +97,19 @@ impl Chain {
         let others = peers.links.iter().filter(|(peer, link)| {
             peer.producer().is_some() && link.is_heard(io.params, io.uptime_ms)
         });
-        Some(shared_room(
-            others.filter_map(|(_, link)| link.room).chain([self.room(io)?]).collect(),
-        ))
+        let rooms = others.filter_map(|(_, link)| link.room).chain([self.room(io)?]).collect();
+        Some(shared_room(rooms, [io.committee.final_quorum(), io.committee.majority()]))
     }
 }
 
-/// What all but the slowest tenth have room for, but at least about a quarter of what most have. So a
-/// minority that lies or cannot keep up slows long work, and does not stop it.
-fn shared_room(mut rooms: Vec<u8>) -> u8 {
+/// What all have room for but the slowest tenth, as far as the first of the `quorums` that they make up
+/// can spare those. It is at least a quarter of what most have, so a minority that lies or cannot keep
+/// up slows long work, and does not stop it.
+fn shared_room(mut rooms: Vec<u8>, quorums: [usize; 2]) -> u8 {
     rooms.sort_unstable();
     let room = |rank: usize| rooms[rank].min(MAX_EXTENSIONS);
-    room(rooms.len() / 10).max((room(rooms.len() / 2) + 2) / 4)
+    let spared = quorums.iter().find_map(|&quorum| rooms.len().checked_sub(quorum)).unwrap_or(0);
+    room(spared.min(rooms.len() / 10)).max(room(rooms.len() / 2).div_ceil(4))
 }
 
 #[cfg(test)]
@@ -131,11 +132,25 @@ mod tests {
         assert_eq!(run(&mut room, 100), 7);
     }
 
+    fn plan_among(heard: usize, some: &[u8], rest: u8, quorums: [usize; 2]) -> u8 {
+        let rooms = some.iter().copied().chain(std::iter::repeat(rest));
+        shared_room(rooms.take(heard).collect(), quorums)
+    }
+
+    #[test]
+    fn the_plan_waits_for_slow_producers_that_a_quorum_needs() {
+        let plan = |heard| plan_among(heard, &[5; 2], 12, [41, 31]);
+        assert_eq!([43, 42, 41, 40, 33, 32, 30].map(plan), [12, 5, 5, 12, 12, 5, 5]);
+    }
+
+    #[test]
+    fn one_producer_cannot_zero_a_small_plan() {
+        assert_eq!([1, 0].map(|rest| plan_among(4, &[0], rest, [3, 3])), [1, 0]);
+    }
+
     #[test]
     fn the_slower_producers_set_the_plan_and_a_minority_can_neither_stop_nor_inflate_it() {
-        let plan = |some: &[u8], rest| {
-            shared_room(some.iter().copied().chain(std::iter::repeat(rest)).take(60).collect())
-        };
+        let plan = |some: &[u8], rest| plan_among(60, some, rest, [41, 31]);
         assert_eq!([plan(&[0; 6], 12), plan(&[5; 7], 12), plan(&[0; 19], 12)], [12, 5, 3]);
         assert_eq!([plan(&[u8::MAX; 19], 2), plan(&[], u8::MAX)], [2, MAX_EXTENSIONS]);
     }
