@@ -13,7 +13,7 @@ On [the large day](where-the-time-goes.md#the-large-day), work ahead of the slot
 ## The decision
 
 1. Each producer times its jobs, and reports how many extensions fit 70% of a slot. One that is behind reports none.
-2. A leader plans for all but the slowest tenth, and its block carries that plan for the next block. Every node runs just those.
+2. A leader plans for all but the slowest tenth, as far as a quorum can spare those, and its block carries that plan for the next block. Every node runs just those.
 3. At scale, a block must fold only for a sixteenth of its slot, and has three tenths for steps and lines. The rest is left to extensions.
 4. While at most 20 computations are live, one without a tip gets the extensions that nothing else needs.
 

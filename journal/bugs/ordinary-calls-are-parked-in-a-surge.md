@@ -24,6 +24,10 @@ A higher floor for new calls was not chosen, since a block could then count as m
 
 The first form of that rule also kept room for calls to a locked contract, which never use it. One quick day then parked 1,067 calls, probably for that reason.
 
-**Still open.** With slots of 500 ms the quick day still parked 99 and 703 calls, as its 100 computations started. The likely cause is the fourth: the room that a dear call leaves does not count the cheaper ones' modules.
+**The fourth cause outlived that fix.** With slots of 500 ms the quick day still parked 99 and 703 calls as its 100 computations started, and the large day 272 as its 499 did.
+A vote counts as 1 ms and its module as 23, so the first vote of a block needed 380 ms to be left. But a block loads a module once. So each call now bears an equal share of that,
+both in the room that it needs and in the room that dearer calls leave it. Counting no loading at all was rejected: 60 cheap calls to 60 large modules would then take a whole block.
+A lone call to a large module is still dear, and can wait a block while hundreds of computations start. P8 rests on the queues, which have not changed.
 
 **Test.** `a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload` in `crates/ledger/tests/ledger/effort.rs` has each case. Rules 5 park calls in each.
+`cheap_calls_to_a_large_module_run_at_once_while_many_computations_start` has the last.

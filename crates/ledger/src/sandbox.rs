@@ -331,6 +331,7 @@ impl Sandbox {
         }
         // The cuts decide which credits went through a layer, until those are folded. The first
         // sweep may begin in the middle.
+        block.world.accounts.layers.take_fresh();
         (0..2).for_each(|_| _ = sound(block.world.accounts.fold(u64::MAX)));
         self.adopt(sound(block.seal()));
         Receipt { entry: Entry::Included, ..self.wait(transaction.id()) }

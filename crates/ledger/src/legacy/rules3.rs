@@ -29,7 +29,8 @@ pub(crate) const fn procedures(succession: Succession) -> Procedures {
 fn ahead(block: &mut Block) -> Result<()> {
     let world = &mut block.world;
     let most = LEAST_FOLDED.max(shares::slot(&world.charter.params) / FOLD);
-    world.accounts.fold(shares::twice_staged(world).min(most))?;
+    let fresh = world.accounts.layers.take_fresh();
+    world.accounts.fold(shares::twice_staged(world).min(most) + fresh)?;
     let size = 4 * shares::tenth(world);
     block.effort = Effort::new(&block.world, 0);
     helping(block, size, size, |block| block.run_continuations(true))?;

@@ -42,7 +42,7 @@ pub(crate) struct LayersHeader {
     staged: u64,
     pub(crate) published: u64,
     dropped: u64,
-    /// Credits staged since the last sweep, which the next one makes up for.
+    /// Credits staged in the last block, which the next one's first sweep makes up for.
     fresh: u64,
     /// The key at which the sweep goes on.
     cursor: Vec<u8>,
@@ -194,9 +194,8 @@ impl Layers {
         std::mem::take(&mut self.header.fresh)
     }
 
-    /// Passes over `count` credits and as many as are fresh, and gives the published ones.
+    /// Passes over `count` credits, and gives the published ones.
     pub(crate) fn sweep(&mut self, count: u64) -> Result<Vec<(Address, Amount)>> {
-        let count = count.saturating_add(self.take_fresh());
         let mut published = Vec::new();
         if !self.has_backlog() {
             return Ok(published);

@@ -217,9 +217,14 @@ fn steps_on_large_modules_take_effort_from_calls_but_leave_them_some() {
 
 #[test]
 fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
+    assert_eq!([Rules::CURRENT, Rules::FIFTH].map(ninths_for_new_calls), [[9, 7, 6], [9, 7, 3]]);
+}
+
+/// Alone, beside a step, and beside a line too.
+fn ninths_for_new_calls(rules: Rules) -> [u64; 3] {
     let (block_units, ordinary_units) = (Units(5_000_000), Units(24_000_000));
     let mut chain =
-        Sandbox::with_params(Params { block_units, ordinary_units, ..Params::default() });
+        funded_under(rules, Params { block_units, ordinary_units, ..Params::default() });
     let contracts = puppets(&mut chain, 3, 0);
     let new_units = |chain: &Sandbox| {
         let mut chain = chain.clone();
@@ -234,8 +239,7 @@ fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
     let beside_a_step = new_units(&chain);
     send_many(&mut chain, 6_000, &burning(contracts[2]));
     chain.block();
-    let ninths = [alone, beside_a_step, new_units(&chain)].map(|it| (9 * it).div_ceil(MOST_IN_ALL));
-    assert_eq!(ninths, [9, 7, 6]);
+    [alone, beside_a_step, new_units(&chain)].map(|it| (9 * it).div_ceil(MOST_IN_ALL))
 }
 
 #[test]
@@ -271,6 +275,25 @@ fn a_surges_cheap_calls_wait_neither_for_a_released_line_nor_for_an_upload() {
 }
 
 #[test]
+fn cheap_calls_to_a_large_module_run_at_once_while_many_computations_start() {
+    for (block_time_ms, count) in [(2_000, 499), (500, 100)] {
+        let ordinary_units = Units(12_000 * block_time_ms);
+        let mut chain =
+            Sandbox::with_params(Params { block_time_ms, ordinary_units, ..Params::default() });
+        let contracts = puppets(&mut chain, count, 0);
+        let ballots = chain.deploy(bob(), &large(0, ""), &[]);
+        let vote = capped(sandbox::call(ballots, "run", Vec::new()), 250);
+        for &contract in &contracts {
+            send(&mut chain, alice(), script().forever().on(contract));
+        }
+        while chain.state().computations().unwrap().len() < contracts.len() {
+            let votes = send_many(&mut chain, 20, &vote);
+            assert!(!chain.block().parked().any(|id| votes.contains(&id)), "{block_time_ms}");
+        }
+    }
+}
+
+#[test]
 fn cheap_calls_to_a_locked_contract_take_no_room_from_dearer_ones() {
     let mut chain = Sandbox::new();
     let contracts = puppets(&mut chain, 2, 0);
@@ -284,15 +307,16 @@ fn cheap_calls_to_a_locked_contract_take_no_room_from_dearer_ones() {
 #[test]
 fn at_scale_a_line_gives_way_for_one_block_after_a_heavy_one() {
     let ordinary_units = Units(24_000_000);
-    let mut chain = Sandbox::with_params(Params { ordinary_units, ..Params::default() });
-    let call = burning(puppets(&mut chain, 1, 0)[0]);
-    let released_after = |calls| {
-        let mut chain = chain.clone();
+    let released_after = |rules, calls| {
+        let mut chain = funded_under(rules, Params { ordinary_units, ..Params::default() });
+        let call = burning(puppets(&mut chain, 1, 0)[0]);
         send_many(&mut chain, calls, &call);
         chain.block();
         [(); 2].map(|()| (9 * calls_run(&mut chain).1 + MOST_IN_ALL / 2) / MOST_IN_ALL)
     };
-    assert_eq!([30_000, 120_000].map(released_after), [[3, 3], [2, 3]]);
+    for (rules, ninths) in [(Rules::CURRENT, [[3, 3], [2, 3]]), (Rules::FIFTH, [[6, 6], [2, 6]])] {
+        assert_eq!([30_000, 120_000].map(|calls| released_after(rules, calls)), ninths);
+    }
 }
 
 #[test]

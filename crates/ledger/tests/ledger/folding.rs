@@ -115,3 +115,25 @@ fn at_scale_most_folding_is_left_to_extensions_and_none_of_it_changes_a_balance(
         });
     assert!((5..=7).contains(&bare) && extended == 1 && before >= 4, "{bare} {extended} {before}");
 }
+
+#[test]
+fn an_extension_folds_no_more_than_its_share_while_another_payout_is_staged() {
+    let (block_units, ordinary_units) = (Units(5_000_000), Units(6_000_000));
+    let params = Params { block_time_ms: 200, block_units, ordinary_units, ..Params::default() };
+    let mut chain = Sandbox::with_params(params);
+    let contracts = puppets(&mut chain, 2, 1 << 60);
+    chain.extensions = 0;
+    Report::of(&chain.call(alice(), tipped(script().pay_many(120_000, 1).on(contracts[0]), 1)));
+    // These lie behind the others, so the sweep does not pass them.
+    let endless = script().pay(Address([255; 32]), 1).times(u32::MAX).counting_at(0, 28);
+    send(&mut chain, alice(), endless.on(contracts[1]));
+    chain.block();
+    let [bare, extended] = [0, 1].map(|extensions| {
+        let mut chain = chain.clone();
+        chain.extensions = extensions;
+        chain.block();
+        chain.state().unfolded_credits()
+    });
+    // It has two tenths of the slot.
+    assert!((20_000..=40_000_000 / 700 + 2_048).contains(&(bare - extended)), "{bare} {extended}");
+}

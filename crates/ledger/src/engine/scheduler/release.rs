@@ -74,12 +74,13 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     let row = world.contracts.get(contract.0)?;
     let row = row.map(|row| (row.code.hash, row.cancels(), block.code.bytes_to_load(&row.code)));
     let (code_hash, cancels, bytes_to_load) = row.unwrap_or((Hash::ZERO, 0, 0));
-    let most = estimates::of_first_run(world, bytes_to_load, call.max_units);
+    let bytes_borne = block.coming.share(code_hash, bytes_to_load);
+    let most = estimates::of_first_run(world, bytes_borne, call.max_units);
     let units = call.max_units.min(block.first_step.to_units()).0;
     let is_due = row.is_some() && !world.would_wait(contract)?;
-    let for_cheaper = if is_due { block.coming.reach(world, call.max_units) } else { 0 };
+    let for_cheaper = if is_due { block.coming.reach(world, code_hash, call.max_units) } else { 0 };
     let needed = (ROOM * most).max(2 * block.dearest_unit * units) + for_cheaper;
-    // The cheaper ones get a part of the first half too, since the second may have no room to load their modules.
+    // The cheaper ones get a part of the first half too, since the second may be too small for them all.
     let offered = block.effort.offered();
     let has_room = block.effort.left() > needed.min(offered / 2 + for_cheaper.min(offered / 4));
     let (unit_price, position) =

@@ -184,7 +184,7 @@ pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Res
     let share = shares.new.min(shares.block.saturating_sub(ahead));
     let weight = block.effort.spend_on_handling(transactions);
     block.effort.offer(share.saturating_sub(block.effort.spent() - ahead).max(shares.new_calls));
-    block.coming = Coming::of(&mut block.world, transactions)?;
+    block.coming = Coming::of(&mut block.world, &block.code, transactions)?;
     block.apply_all(transactions)?;
     if block.has_cancelled_a_lock {
         block.effort.offer(block.effort.left().min(shares.new_calls));

@@ -49,7 +49,8 @@ fn offer(block: &mut Block, parts: u64) {
 }
 
 fn ahead(block: &mut Block) -> Result<()> {
-    block.world.accounts.fold(twice_staged(&block.world))?;
+    let fresh = block.world.accounts.layers.take_fresh();
+    block.world.accounts.fold(twice_staged(&block.world) + fresh)?;
     block.run_continuations(false)?;
     // Whatever their code and pages took, an eighth is left for calls.
     let whole = whole(&block.world);
