@@ -48,3 +48,31 @@ Two searches were stopped unfinished after 20 minutes: three laggards over three
 There a laggard has its turn to lead, is a witness, makes a backup, loses power, signs a card and meets a false root.
 
 A laggard cannot know that a block which it has yet to run decides a change. So it may vouch for that block, though not for the first of the new epoch.
+
+## From 8 blocks to 256
+
+On [the next large day](large-day-on-rules-6.md#what-gave-way-in-order) three needed producers were 13 to 19 blocks behind when 19 were cut off, and nothing was final for 65 s.
+While they were not needed, their capacity had not counted, so nothing had kept them within 8.
+
+Safety never rested on the 8: the model check lets a laggard be any distance behind. It came from memory, since a producer logged only the 3 to 16 blocks that it held for execution.
+Now it logs the later ones too, three at a time, drops their batches, and reads each back when its turn comes. The new bound only keeps the headers few, and stays short of a state sync at the default gap.
+The voting rules and their bounds on Byzantine producers are unchanged. A laggard finds a false root later, by as much as it is behind.
+
+| Option | Verdict |
+| --- | --- |
+| Let every producer's capacity count, needed or not | Not built. One slow or Byzantine producer would set the rate. |
+| A wider window in memory | Not built. The 256 blocks of a surge are about 1 GB, at the node that has least to spare. |
+| **Log ahead of the window** | In the simulator, with three of 60 at 19 blocks behind and 19 cut off, no payment of 12 was final in 12 s. Now each is final in its own slot. |
+
+The six conditions of the design still hold. The simulator's stories of a laggard that leads, is a witness, makes a backup, signs a card or loses power now run with it 24 blocks behind, and not 4.
+
+## Capacity on crowded cores
+
+In the same trial capacity fell from 24 million units to about 2, where the surge needed 3. Most of that fall was true, since 24 million was a guess from light blocks on idle cores. But two things were counted that should not be.
+
+- A block's time began when its job was queued. So it included the steps and extensions before it, which a lighter block does not shorten. It now begins when the queue is free.
+- A block may take 45% of a slot, so that signatures and requests have the rest. Waiting for a core is that same rest, and was allowed for twice. The time without those waits must now fit 45%, and the time with them 70%.
+
+Leaving the waits out altogether was not built: a thread that gets a third of a core really carries a third as much, and its node would fall behind for ever.
+In the simulator, with blocks that wait twice as long for a core as they run, capacity is 378,000 units where it was 248,000. It is back at 715,000 within three slots of the crowd's end, as it was before.
+The same ratio would have given the trial 3 million. Only Linux reports the waits, and only those of the thread that leads the execution are counted.

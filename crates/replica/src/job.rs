@@ -23,7 +23,7 @@ pub enum Queue {
     Inbox,
     /// Joins batches from their pieces, and checks them.
     Pieces,
-    /// Recomputes an old state, which a fork switch or a late final certificate waits for.
+    /// Reads back blocks and recomputes old states, which the chain waits for.
     Restore,
     /// Reads blocks for peers.
     Read,
@@ -67,6 +67,8 @@ pub enum JobKind {
     Execute,
     /// Recomputes an old state from the block log.
     Restore,
+    /// Reads back a block that is to be run.
+    Load,
     /// Logs a block and its batches, before any vote on it.
     WriteBlock,
     /// Logs that blocks are confirmed or final.
@@ -102,6 +104,7 @@ impl JobKind {
             Self::Begin => "begin",
             Self::Execute => "execute",
             Self::Restore => "restore",
+            Self::Load => "load",
             Self::WriteBlock => "write_block",
             Self::Commit => "commit",
             Self::Admit => "admit",
@@ -129,7 +132,7 @@ impl JobKind {
             Self::Archive => Queue::Archive,
             Self::Checkpoint | Self::Import | Self::SaveProofs => Queue::Checkpoint,
             Self::Prune => Queue::Prune,
-            Self::Restore => Queue::Restore,
+            Self::Restore | Self::Load => Queue::Restore,
         }
     }
 }
@@ -142,7 +145,11 @@ pub struct Job {
 }
 
 /// A job's result, to be handed back as [`Event::Done`](crate::Event::Done).
-pub struct Done(Result<Box<dyn Any + Send>, Halt>);
+pub struct Done {
+    result: Result<Box<dyn Any + Send>, Halt>,
+    /// How long the job was ready to run and had no core, if the driver can tell.
+    pub starved_ms: u64,
+}
 
 impl Job {
     /// A job that does `work` on its queue. Each part has its own type of result, and the replica
@@ -151,7 +158,7 @@ impl Job {
         kind: JobKind,
         work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
     ) -> Self {
-        let work = move || Done(work().map(|result| Box::new(result) as _));
+        let work = move || Done { result: work().map(|it| Box::new(it) as _), starved_ms: 0 };
         Self { kind, weight: Units::ZERO, work: Box::new(work) }
     }
 
@@ -183,15 +190,16 @@ impl Job {
 impl Done {
     /// The result if it is a `T`, and otherwise `self` again.
     pub(crate) fn of<T: 'static>(self) -> Result<T, Self> {
-        match self.0 {
-            Ok(result) => result.downcast().map(|it| *it).map_err(|other| Self(Ok(other))),
-            failed => Err(Self(failed)),
-        }
+        let result = match self.result {
+            Ok(result) => result.downcast().map(|it| *it).map_err(Ok),
+            failed => Err(failed),
+        };
+        result.map_err(|result| Self { result, ..self })
     }
 
     /// Why the job failed, if it did.
     pub(crate) fn outcome(self) -> Result<(), Halt> {
-        self.0.map(|result| assert!(result.is::<()>(), "no part has taken a job's result"))
+        self.result.map(|result| assert!(result.is::<()>(), "no part has taken a job's result"))
     }
 }
 

@@ -12,7 +12,7 @@ use prometheus_client::registry::Registry;
 
 use super::Input;
 use super::housekeeping::Housekeeping;
-use super::vitals::SyncTime;
+use super::vitals::{SyncTime, count_starving};
 use crate::crash::Trap;
 
 type JobTimes = Family<[(&'static str, &'static str); 1], Histogram>;
@@ -47,10 +47,11 @@ impl Workers {
                         }
                         let (kind, start) = (job.kind(), Instant::now());
                         let _aside = (kind == JobKind::Execute).then(|| checker.step_aside());
-                        let done = sync_time.watch(queue, || match &trap {
+                        let run = || match &trap {
                             Some(trap) => trap.run(job),
                             None => job.run(),
-                        });
+                        };
+                        let done = sync_time.watch(queue, || count_starving(queue, run));
                         let _ = results.send(Input::Event(Event::Done(done)));
                         let seconds = start.elapsed().as_secs_f64();
                         tracing::trace!(job = kind.name(), seconds, "a job has ended");

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_net::Transport;
-use marrowgate_replica::{Event, Queue, Vitals};
+use marrowgate_replica::{Done, Event, Queue, Vitals};
 use parking_lot::Mutex;
 
 use super::Input;
@@ -101,12 +101,26 @@ fn nap_through_period() -> Duration {
 /// The time that the watched threads have spent ready to run and not running. Only Linux tells.
 fn time_queued() -> Duration {
     let of_thread = |folder: &Path| {
-        let read = |file| std::fs::read_to_string(folder.join(file)).ok();
-        read("comm").filter(|name| WATCHED_THREADS.contains(&name.trim_end()))?;
-        read("schedstat")?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+        let name = std::fs::read_to_string(folder.join("comm")).ok()?;
+        WATCHED_THREADS.contains(&name.trim_end()).then(|| time_queued_of(folder))?
     };
     let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     threads.filter_map(|thread| of_thread(&thread.path())).sum()
+}
+
+fn time_queued_of(thread: &Path) -> Option<Duration> {
+    let counts = std::fs::read_to_string(thread.join("schedstat")).ok()?;
+    counts.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
+/// Runs a job, and notes how long it had no core if it is work on a block.
+pub(super) fn count_starving(queue: Queue, job: impl FnOnce() -> Done) -> Done {
+    let queued = || time_queued_of(Path::new("/proc/thread-self"));
+    let before = (queue == Queue::Execute).then(queued).flatten();
+    let mut done = job();
+    let starved = before.and_then(|before| queued()?.checked_sub(before));
+    done.starved_ms = starved.unwrap_or_default().as_millis() as u64;
+    done
 }
 
 #[cfg(test)]

@@ -76,15 +76,20 @@ impl Beginnings {
         let weight = u64::from(extends) * EXTENSION_UNITS_PER_MS * parent.params().block_time_ms;
         let (is_first, began_ms) = (self.get(0).is_none(), around.io.uptime_ms);
         let work = move || self.advance(&parent, extensions).map(|()| self);
-        around.run_block(JobKind::Begin, Units(weight), work, move |chain, around, beginnings| {
-            let (room, took_ms) = (&mut chain.execution.room, around.io.uptime_ms - began_ms);
-            if is_first {
-                room.began(around.io.params, took_ms);
-            } else if extends {
-                room.extended(around.io.params, took_ms);
-            }
-            then(chain, around, beginnings);
-        });
+        around.run_block(
+            JobKind::Begin,
+            Units(weight),
+            work,
+            move |chain, around, beginnings, _| {
+                let (room, took_ms) = (&mut chain.execution.room, around.io.uptime_ms - began_ms);
+                if is_first {
+                    room.began(around.io.params, took_ms);
+                } else if extends {
+                    room.extended(around.io.params, took_ms);
+                }
+                then(chain, around, beginnings);
+            },
+        );
     }
 }
 

@@ -8,16 +8,17 @@
 //! Where producers vouch, only a majority must run a block in that time. The rest of a final quorum may
 //! take longer, until they fall behind and need the room to catch up.
 
-use marrowgate_types::{BlockHash, Params, Units};
+use marrowgate_types::{Params, Units};
 
 use super::{Around, Chain};
-use crate::chain::tree::Stage;
 use crate::io::Io;
 use crate::peers::Peers;
 
 /// The part of a slot that a block may take, in percent. Votes, the index and the next block's
 /// signatures need the rest.
 const SHARE_PERCENT: u64 = 45;
+/// The same with its waits for a core. In those the rest is being done, so they need no second allowance.
+const CROWDED_PERCENT: u64 = 70;
 /// However short the slot, a block may take this long, since a sync alone can take a good part of it.
 const LEAST_ALLOWED_MS: u64 = 100;
 /// What a producer claims until it has timed a heavy block, and the least that is believed of one, in
@@ -34,26 +35,61 @@ fn least(params: &Params) -> Units {
     Units(LEAST_UNITS_PER_MS * params.block_time_ms)
 }
 
-/// One node's own capacity.
+/// The time of a job, without that of the jobs before it in its queue. A lighter block would not shorten those.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Took {
+    pub(super) ms: u64,
+    /// The part in which it waited for a core.
+    starved_ms: u64,
+}
+
+impl Took {
+    /// What counts against [`SHARE_PERCENT`].
+    fn counted_ms(self) -> u64 {
+        self.ms.saturating_sub(self.starved_ms).max(self.ms * SHARE_PERCENT / CROWDED_PERCENT)
+    }
+}
+
+/// Times the jobs of one queue.
+#[derive(Default)]
+pub(super) struct Stopwatch {
+    last_ended_ms: u64,
+}
+
+impl Stopwatch {
+    /// The time of the job that has just ended.
+    pub(super) fn took(&mut self, queued_ms: u64, around: &Around<'_>) -> Took {
+        let ended_ms = around.io.uptime_ms;
+        let began_ms = queued_ms.max(std::mem::replace(&mut self.last_ended_ms, ended_ms));
+        Took { ms: ended_ms - began_ms, starved_ms: around.starved_ms }
+    }
+}
+
+/// One node's own capacities, for the two things that it does with a block at once.
+pub(super) struct Capacities {
+    pub(super) running: Capacity,
+    pub(super) logging: Capacity,
+}
+
+impl Capacities {
+    pub(super) fn new(params: &Params) -> Self {
+        Self { running: Capacity::new(params), logging: Capacity::new(params) }
+    }
+}
+
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Capacity(Units);
 
-/// The block that is being timed.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Timed {
-    block: BlockHash,
-    began_ms: u64,
-}
-
 impl Capacity {
-    pub(super) fn new(params: &Params) -> Self {
+    fn new(params: &Params) -> Self {
         Self(Units(FIRST_UNITS_PER_MS * params.block_time_ms))
     }
 
     /// Takes the time of a block. A light block's time is mostly that of its calls and its sync, which
     /// a lower bound would not shorten. One slow block may be a pause, so it counts half.
-    fn observe(&mut self, params: &Params, weight: Units, took_ms: u64) {
+    pub(super) fn observe(&mut self, params: &Params, weight: Units, took: Took) {
         let allowed_ms = (params.block_time_ms * SHARE_PERCENT / 100).max(LEAST_ALLOWED_MS);
+        let took_ms = took.counted_ms();
         let fitting = weight.0 * allowed_ms / took_ms.max(1);
         if took_ms <= allowed_ms {
             self.0 = self.0.max(Units(fitting.min(MAX_GROWTH * weight.0)));
@@ -92,26 +128,7 @@ impl Chain {
 
     /// The heaviest block that this node can run in time.
     pub(crate) fn capacity(&self) -> Units {
-        self.capacity.0
-    }
-
-    /// Times one block at a time, from when its execution begins until it has also been logged.
-    pub(super) fn time_blocks(&mut self, around: &mut Around<'_>) {
-        let (params, now_ms) = (around.io.params, around.io.uptime_ms);
-        if let Some(Timed { block, began_ms }) = self.timed {
-            let candidate = self.tree.get(block);
-            match candidate.map(|it| (&it.stage, it.held())) {
-                Some((_, Some((executed, _)))) => {
-                    let weight = executed.batches.iter().map(|it| it.weight(params)).sum();
-                    self.capacity.observe(params, weight, now_ms - began_ms);
-                }
-                Some((Stage::Executing(_) | Stage::Executed(_), None)) => return,
-                _ => {}
-            }
-        }
-        let running =
-            self.tree.candidates().find(|(_, it)| matches!(it.stage, Stage::Executing(_)));
-        self.timed = running.map(|(block, _)| Timed { block, began_ms: now_ms });
+        self.capacities.running.0.min(self.capacities.logging.0)
     }
 }
 
@@ -133,12 +150,16 @@ mod tests {
         Params { ordinary_units: Units(100 * MILLION), ..Params::default() }
     }
 
+    fn took(ms: u64) -> Took {
+        Took { ms, starved_ms: 0 }
+    }
+
     #[test]
     fn full_blocks_settle_at_what_fits_on_a_slow_machine_and_on_a_fast_one() {
         for units_per_ms in [2_000, 10_000, 80_000] {
             let mut capacity = Capacity::new(&params());
             for _ in 0..8 {
-                capacity.observe(&params(), capacity.0, 50 + capacity.0.0 / units_per_ms);
+                capacity.observe(&params(), capacity.0, took(50 + capacity.0.0 / units_per_ms));
             }
             let took_ms = 50 + capacity.0.0 / units_per_ms;
             assert!((850..=950).contains(&took_ms), "{took_ms} ms at {units_per_ms}");
@@ -149,7 +170,7 @@ mod tests {
     fn a_pause_is_forgotten_even_by_one_whose_blocks_all_take_longer_than_their_share() {
         let mut capacity = Capacity::new(&params());
         for took_ms in [9_000, 1_200] {
-            capacity.observe(&params(), Units(4 * MILLION), took_ms);
+            capacity.observe(&params(), Units(4 * MILLION), took(took_ms));
         }
         assert_eq!(capacity.0, Units(3 * MILLION));
     }
@@ -158,7 +179,7 @@ mod tests {
     fn a_light_block_changes_nothing_however_long_it_takes() {
         for took_ms in [0, 10, 60_000] {
             let mut capacity = Capacity::new(&params());
-            capacity.observe(&params(), Units(200_000), took_ms);
+            capacity.observe(&params(), Units(200_000), took(took_ms));
             assert_eq!(capacity.0, Capacity::new(&params()).0);
         }
     }

@@ -54,7 +54,6 @@ const COSTLY_BYTES: u64 = 1 << 20;
 struct Work {
     blocks: u64,
     ms: u64,
-    last_ended_ms: u64,
     /// The part of `ms` that has come since the last block.
     recent_ms: u64,
     /// The part in blocks that each took a good share of a burst.
@@ -140,10 +139,9 @@ impl Checkpoints {
     }
 
     /// Counts a job that ran a block or a part of one. Such jobs wait for each other.
-    pub(super) fn count_job(&mut self, queued_ms: u64, ended_ms: u64) {
-        let began_ms = queued_ms.max(std::mem::replace(&mut self.work.last_ended_ms, ended_ms));
-        self.work.ms += ended_ms - began_ms;
-        self.work.recent_ms += ended_ms - began_ms;
+    pub(super) fn count_job(&mut self, took_ms: u64) {
+        self.work.ms += took_ms;
+        self.work.recent_ms += took_ms;
     }
 
     pub(super) fn count(&mut self, block: &LoggedBlock) {
@@ -188,8 +186,7 @@ impl Chain {
         {
             self.checkpoints.waiting = Some((plan, self.turn(seat)));
             self.checkpoints.logged_bytes = 0;
-            let last_ended_ms = self.checkpoints.work.last_ended_ms;
-            self.checkpoints.work = Work { last_ended_ms, ..Work::default() };
+            self.checkpoints.work = Work::default();
         }
         let Some(plan) = self.take_turn(settings) else { return };
         let plan = Plan { leased, ..plan };

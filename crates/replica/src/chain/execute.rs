@@ -1,4 +1,7 @@
 //! Taking candidates from wanted to held: gathering batches, then logging and executing at once.
+//!
+//! Only a window of blocks may wait in memory. A producer that is further behind still logs the later
+//! ones, so that it can vouch for them, and reads each back when its turn comes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,15 +11,18 @@ use marrowgate_store::intact;
 use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
+use super::capacity::Stopwatch;
 use super::room::Room;
 use super::{Around, Chain};
 use crate::chain::recovery::restore;
-use crate::chain::tree::{Candidate, Executed, Stage, Stored, agree};
+use crate::chain::tree::{Candidate, Executed, MAX_VOUCHED, Stage, Stored, agree};
 use crate::{Halt, HeldBatch, JobKind};
 
 /// How many blocks may hold batches in memory on their way to the chain. The window is wide while
 /// blocks are light, so that catching up is not paced by round trips.
 const WINDOW_BLOCKS: std::ops::RangeInclusive<u64> = 3..=16;
+/// How many more may be on their way to the log.
+const LOGGING_BLOCKS: u64 = 3;
 /// A block this far below the last confirmed one gets no vote that matters, and is not synced by
 /// itself. The sync before the next vote covers it.
 const UNSYNCED_DEPTH: u64 = 3;
@@ -28,6 +34,8 @@ pub(super) struct Execution {
     pub(super) room: Room,
     /// The last block whose execution began, and the extensions that it plans, if its rules have plans.
     pub(super) last_plan: Option<(BlockHash, u8)>,
+    pub(super) block_queue: Stopwatch,
+    log_queue: Stopwatch,
     restoring: bool,
     /// The weight of the last block executed.
     pub(super) last_weight: Units,
@@ -80,28 +88,40 @@ impl Chain {
         let window = fitting.clamp(*WINDOW_BLOCKS.start(), *WINDOW_BLOCKS.end());
         let confirmed = self.tree.trunk.confirmed().block;
         self.execution.linked_height = confirmed.height;
-        // For each candidate that is linked to the chain, how many blocks up to it are under way.
+        let vouches = around.io.is_producer() && self.tree.allows_vouching();
+        // For each candidate that is linked to the chain, how many blocks up to it are under way, and how
+        // many are not logged.
         let (mut under_way, mut gathering) = (BTreeMap::new(), Vec::new());
         for hash in self.tree.upward() {
             let Some(candidate) = self.tree.get(hash).filter(|it| !it.is_dormant()) else {
                 continue;
             };
             let Block { parent, height, round, .. } = *candidate.block;
-            let on_chain = self.tree.trunk.find(parent).map(|_| 0);
-            let Some(before) = on_chain.or(under_way.get(&parent).copied()) else { continue };
+            let on_chain = self.tree.trunk.find(parent).map(|_| (0, 0));
+            let Some((before, unlogged)) = on_chain.or(under_way.get(&parent).copied()) else {
+                continue;
+            };
             check_certified(candidate)?;
             if candidate.certified {
                 self.execution.linked_height = self.execution.linked_height.max(height);
             }
             let due = candidate.certificate.is_some() && round > confirmed.round;
             let count = before + u64::from(candidate.executed().is_none() || due);
-            under_way.insert(hash, count);
-            if before < window {
+            let is_logged = candidate.is_logged();
+            under_way.insert(hash, (count, unlogged + u64::from(!is_logged)));
+            let may_vouch = vouches && before < MAX_VOUCHED as u64;
+            if before < window || may_vouch && !is_logged && unlogged < LOGGING_BLOCKS {
                 self.gather(around, hash);
                 let lacks_batches = |it: &Candidate| matches!(it.stage, Stage::Gathering(_));
                 gathering.extend(self.tree.get(hash).is_some_and(lacks_batches).then_some(hash));
                 self.store(around, hash);
+            }
+            if before < window {
                 self.start_executing(around, hash);
+            } else if is_logged
+                && matches!(self.tree.get(hash), Some(it) if matches!(it.stage, Stage::Gathered(_)))
+            {
+                self.tree.get_mut(hash).expect("it was just found").stage = Stage::Wanted;
             }
         }
         Ok(gathering)
@@ -119,7 +139,7 @@ impl Chain {
                 candidate.stage = Stage::Loading;
                 let log = self.log.clone();
                 let load = move || Ok(intact(log.load(body))?);
-                around.run(JobKind::Serve, load, move |chain, _, loaded| {
+                around.run(JobKind::Load, load, move |chain, _, loaded| {
                     let Some(candidate) = chain.tree.get_mut(hash) else { return };
                     match (&candidate.stage, loaded) {
                         (Stage::Loading, Some((_, all))) => candidate.stage = Stage::Gathered(all),
@@ -153,8 +173,12 @@ impl Chain {
         });
         let sync = around.io.me.producer().is_some() && !is_passed;
         self.tree.get_mut(hash).expect("it was just found").stored = Stored::Writing;
+        let weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
+        let queued_ms = around.io.uptime_ms;
         let write = move || Ok(log.write_block(block, &batches, sync)?);
-        around.run(JobKind::WriteBlock, write, move |chain, _, body| {
+        around.run(JobKind::WriteBlock, write, move |chain, around, body| {
+            let took = chain.execution.log_queue.took(queued_ms, around);
+            chain.capacities.logging.observe(around.io.params, weight, took);
             if let Some(candidate) = chain.tree.get_mut(hash) {
                 candidate.stored = Stored::At(body);
             }
@@ -173,28 +197,25 @@ impl Chain {
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
         self.execution.last_plan = (block.rules >= Rules::SIXTH).then_some((hash, block.planned));
-        let began_ms = around.io.uptime_ms;
+        let (weight, began_ms) = (self.execution.last_weight, around.io.uptime_ms);
         let (ledger, most_bytes) = (self.ledger.clone(), self.checkpoints.most_backlog_bytes);
         let work = move || {
             ledger.store().wait_for_room(most_bytes);
             execute(&ledger, &parent, &beginnings, &block, batches)
         };
-        around.run_block(
-            JobKind::Execute,
-            self.execution.last_weight,
-            work,
-            move |chain, around, stage| {
-                chain.execution.room.executed(around.io.params, around.io.uptime_ms - began_ms);
-                let Some(candidate) = chain.tree.get_mut(hash) else { return };
-                if let Stage::Invalid(reason) = stage {
-                    let Block { round, producer, .. } = *candidate.block;
-                    tracing::warn!(%round, %producer, reason, "a block is invalid");
-                }
-                if matches!(candidate.stage, Stage::Executing(_)) {
-                    candidate.stage = stage;
-                }
-            },
-        );
+        around.run_block(JobKind::Execute, weight, work, move |chain, around, stage, took| {
+            chain.execution.room.executed(around.io.params, around.io.uptime_ms - began_ms);
+            let Some(candidate) = chain.tree.get_mut(hash) else { return };
+            if let Stage::Invalid(reason) = stage {
+                let Block { round, producer, .. } = *candidate.block;
+                tracing::warn!(%round, %producer, reason, "a block is invalid");
+            } else {
+                chain.capacities.running.observe(around.io.params, weight, took);
+            }
+            if matches!(candidate.stage, Stage::Executing(_)) {
+                candidate.stage = stage;
+            }
+        });
     }
 
     /// The state after a block, if it is in memory. An old one of the chain is recomputed first.

@@ -34,7 +34,7 @@ use marrowgate_store::CheckpointList;
 use marrowgate_types::{BlockHash, BlockRef, Epochs, Height, Units};
 
 pub(crate) use self::ahead::Naming;
-use self::capacity::{Capacity, Timed};
+use self::capacity::{Capacities, Took};
 use self::checkpoint::Checkpoints;
 pub(crate) use self::commit::{Commit, Committed};
 use self::execute::Execution;
@@ -48,8 +48,7 @@ pub(crate) struct Chain {
     pub(crate) ledger: Ledger,
     pub(crate) log: BlockLog,
     execution: Execution,
-    capacity: Capacity,
-    timed: Option<Timed>,
+    capacities: Capacities,
     committing: bool,
     /// The candidates that lack batches, and the blocks that are missing, as of the last change.
     gathering: Vec<BlockHash>,
@@ -64,11 +63,13 @@ pub(crate) struct Around<'a> {
     pub(crate) counters: &'a mut Counters,
     /// Set when a commit has ended, for the other parts to hear of.
     pub(crate) committed: Option<Result<Committed, Halt>>,
+    /// If a job has just ended, how long it was ready to run and had no core.
+    pub(crate) starved_ms: u64,
 }
 
 impl<'a> Around<'a> {
     pub(crate) fn new(io: Io<'a>, batches: &'a mut Batches, counters: &'a mut Counters) -> Self {
-        Self { io, batches, counters, committed: None }
+        Self { io, batches, counters, committed: None, starved_ms: 0 }
     }
 
     fn run<T: Send + 'static>(
@@ -86,12 +87,13 @@ impl<'a> Around<'a> {
         kind: JobKind,
         weight: Units,
         work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
-        then: impl FnOnce(&mut Chain, &mut Around<'_>, T) + Send + 'static,
+        then: impl FnOnce(&mut Chain, &mut Around<'_>, T, Took) + Send + 'static,
     ) {
         let queued_ms = self.io.uptime_ms;
         let job = job(kind, work, move |chain, around, result| {
-            chain.checkpoints.count_job(queued_ms, around.io.uptime_ms);
-            then(chain, around, result);
+            let took = chain.execution.block_queue.took(queued_ms, around);
+            chain.checkpoints.count_job(took.ms);
+            then(chain, around, result, took);
         });
         self.io.act(Action::Run(job.weighing(weight)));
     }
@@ -127,10 +129,8 @@ impl Chain {
         let log_start = *log.heights().start();
         let checkpoints =
             Checkpoints::new(manifest, log_final, log_start, replayed_bytes, settings);
-        let capacity = Capacity::new(tree.trunk.confirmed().state.params());
         Self {
-            capacity,
-            timed: None,
+            capacities: Capacities::new(tree.trunk.confirmed().state.params()),
             tree,
             ledger,
             log,
@@ -193,7 +193,6 @@ impl Chain {
             return Ok(None);
         }
         self.gathering = self.advance(around)?;
-        self.time_blocks(around);
         Ok(self.commit_due(around))
     }
 

@@ -1,7 +1,7 @@
 //! Where the chain meets the rest of the node.
 
 use super::Replica;
-use crate::chain::{Around, Chain, Committed};
+use crate::chain::{Around, Chain, Committed, Sequel};
 use crate::{Halt, Update};
 
 impl Replica {
@@ -17,6 +17,13 @@ impl Replica {
             None => {}
         }
         result
+    }
+
+    pub(super) fn end_chain_job(&mut self, then: Sequel, starved_ms: u64) {
+        self.with_chain(|chain, around| {
+            around.starved_ms = starved_ms;
+            then(chain, around);
+        });
     }
 
     /// Starts whatever work the tree is ready for.

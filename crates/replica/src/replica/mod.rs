@@ -414,7 +414,8 @@ impl Replica {
 
     /// Hands the result of a job to the part that started it.
     fn route_result(&mut self, done: Done) -> Result<(), Halt> {
-        let unrouted = (done.of::<crate::chain::Sequel>().map(|then| self.with_chain(then)))
+        let starved_ms = done.starved_ms;
+        let unrouted = (done.of().map(|then| self.end_chain_job(then, starved_ms)))
             .or_else(|done| done.of::<crate::pool::Sequel>().map(|then| self.with_mempool(then)))
             .or_else(|done| done.of::<crate::sync::Sequel>().map(|then| self.with_syncer(then)))
             .or_else(|done| done.of::<archive::Sequel>().map(|then| then(&mut self.archive)))

@@ -42,6 +42,7 @@ enum Step {
     Run {
         job: Job,
         done_ms: u64,
+        starved_ms: u64,
     },
     Dial(Endpoint),
     /// A message of so many bytes reaches the node's line.
@@ -307,7 +308,7 @@ impl Cluster {
         let _span = self.span(at);
         let event = match step {
             Step::Event(event) => Some(event),
-            Step::Run { job, done_ms } => self.run_job(at, job, done_ms),
+            Step::Run { job, done_ms, starved_ms } => self.run_job(at, job, done_ms, starved_ms),
             Step::CheckedVotes(count) => return self.end_votes(at, count),
             Step::Proven(message, claims) => {
                 self.replica(at).verifier().note_transactions(&message, &claims);
@@ -381,21 +382,26 @@ impl Cluster {
         self.audit.counts[Seen::Prune] += u64::from(job.kind() == JobKind::Prune);
         let node = &mut self.nodes[at];
         let busy_ms = node.checks.yield_to(node.processor, job.weight(), self.now_ms);
+        let starved_ms = busy_ms * node.processor.starved_percent / 100;
         let free_ms = &mut node.queues_free_ms[job.queue() as usize];
-        let run_ms =
-            self.now_ms.max(*free_ms) + busy_ms + self.random.random_range(0..=node.job_ms);
+        let run_ms = self.now_ms.max(*free_ms)
+            + busy_ms
+            + starved_ms
+            + self.random.random_range(0..=node.job_ms);
         let held = self.random.random_ratio(1, 8);
         let done_ms = run_ms + if held { self.random.random_range(1..=1 + node.job_ms) } else { 0 };
         *free_ms = done_ms + u64::from(held);
-        self.schedule(at, run_ms, Step::Run { job, done_ms });
+        self.schedule(at, run_ms, Step::Run { job, done_ms, starved_ms });
     }
 
     /// Runs a job, and gives its result unless that is held back until `done_ms` or by a slow disk.
-    fn run_job(&mut self, at: usize, job: Job, done_ms: u64) -> Option<Event> {
+    fn run_job(&mut self, at: usize, job: Job, done_ms: u64, starved_ms: u64) -> Option<Event> {
         let node = &mut self.nodes[at];
         let (synced_ms, syncs) =
             (&mut node.queues_synced_ms[job.queue() as usize], node.disk.syncs());
-        let done = Event::Done(job.run());
+        let mut done = job.run();
+        done.starved_ms = starved_ms;
+        let done = Event::Done(done);
         let end_ms = done_ms.max(*synced_ms) + node.sync_ms * (node.disk.syncs() - syncs);
         if end_ms > done_ms {
             // The queue's next result must not overtake this one.

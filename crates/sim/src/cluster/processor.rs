@@ -17,6 +17,8 @@ pub struct Processor {
     pub signature_ns: u64,
     /// What one takes over a unit of a block's transactions. A transfer has 43.
     pub unit_ns: u64,
+    /// How long work on a block waits for a core, in percent of the time that it has one.
+    pub starved_percent: u64,
     /// What the thread for votes takes over a message.
     pub message_ns: u64,
     /// What it takes over each signature in it that it has not checked before. If this is set, it is the
@@ -26,8 +28,14 @@ pub struct Processor {
 
 impl Processor {
     /// Two cores that take 12 µs over a signature, as without AVX-512, and 4 µs to execute a transfer.
-    pub const SMALL: Self =
-        Self { cores: 2, signature_ns: 12_000, unit_ns: 93, message_ns: 0, vote_ns: 0 };
+    pub const SMALL: Self = Self {
+        cores: 2,
+        signature_ns: 12_000,
+        unit_ns: 93,
+        starved_percent: 0,
+        message_ns: 0,
+        vote_ns: 0,
+    };
 }
 
 /// When the queue of checks will be empty, in nanoseconds.

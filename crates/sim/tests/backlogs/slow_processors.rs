@@ -1,6 +1,7 @@
 //! Finality needs a producer that is slow to run blocks.
 
 use marrowgate_sim::{Processor, Setup};
+use marrowgate_types::Params;
 
 use crate::crowd::{Crowd, Record};
 
@@ -33,4 +34,40 @@ fn senders_do_not_wait_for_one_that_needs_most_of_each_slot() {
 fn blocks_shrink_until_one_that_cannot_carry_the_load_keeps_up() {
     let (record, behind) = run(400, 2_000, 1_600);
     assert!(record.refused > 0 && record.blocks == record.slots && behind <= 4);
+}
+
+#[test]
+fn with_19_of_60_cut_off_finality_does_not_wait_for_three_that_are_19_blocks_behind() {
+    let mut crowd = Crowd::new(Setup { params: Params::default(), ..Setup::new(60, 0) }, 0);
+    let (slow, unit_ns) = ([4, 26, 34], 1_000_000_000);
+    for at in slow {
+        crowd.cluster.nodes[at].processor = Processor { cores: 2, unit_ns, ..Processor::default() };
+    }
+    crowd.offer(1, 40);
+    let [ahead, behind] = [0, slow[0]].map(|at| crowd.cluster.view(at).confirmed.block.height.0);
+    assert!(ahead >= behind + 19);
+    crowd.cluster.partition(41..60);
+    let record = crowd.offer(1, 12);
+    assert!(record.finals >= 9 && record.longest_wait_ms < 5_000, "{record:?}");
+}
+
+#[test]
+fn crowded_cores_carry_what_fits_most_of_a_slot_and_capacity_is_back_within_three_slots() {
+    let mut setup = Setup::new(4, 0);
+    setup.params = Params { block_time_ms: 400, ..Params::default() };
+    let mut crowd = Crowd::new(setup, 0);
+    let mut capacity_after = |starved_percent, seconds| {
+        for node in &mut crowd.cluster.nodes {
+            node.processor =
+                Processor { cores: 2, unit_ns: 250, starved_percent, ..Processor::default() };
+        }
+        let record = crowd.offer(3_000, seconds);
+        assert!(record.blocks + 1 >= record.slots, "{record:?}");
+        crowd.cluster.view(0).counters.capacity_units
+    };
+    // 720,000 units have a core for 45% of a slot. If they wait twice as long for it, 373,000 take 70%.
+    let capacities = [capacity_after(200, 4), capacity_after(0, 1)];
+    for (capacity, expected) in capacities.into_iter().zip([373_000, 720_000]) {
+        assert!(capacity.abs_diff(expected) < expected / 8, "{capacities:?}");
+    }
 }

@@ -14,7 +14,8 @@ use crate::net::{Net, SLOT_MS};
 
 /// Of seven, the four before it are a bare majority, and the two after it are down.
 const LAGGARD: usize = 4;
-const MAX_LAG_BLOCKS: u64 = 8;
+const MAX_LAG_BLOCKS: u64 = 256;
+const VOUCHED_BLOCKS: u64 = 24;
 const TRANSFER_UNITS: u64 = 43;
 
 fn five_of_seven(tune: impl Fn(&mut Setup)) -> Net {
@@ -45,19 +46,20 @@ fn hold_up(net: &mut Net, slots: u64) -> u64 {
     height
 }
 
-/// The same for a long while, of which a few slots have passed. The payment is final only by the laggard's votes.
+/// The same for a long while, of which more slots have passed than blocks may wait in memory. The payment is
+/// final only by the laggard's votes.
 fn with_vouched_payment() -> (Net, u64) {
     let mut net = five_of_seven(|_| {});
-    let height = hold_up(&mut net, 40);
-    net.run_slots(3);
-    assert_eq!([0, LAGGARD].map(|at| net.final_height(at)), [height + 4, height]);
+    let height = hold_up(&mut net, VOUCHED_BLOCKS + 36);
+    net.run_slots(VOUCHED_BLOCKS - 1);
+    assert_eq!([0, LAGGARD].map(|at| net.final_height(at)), [height + VOUCHED_BLOCKS, height]);
     (net, height)
 }
 
 #[test]
-fn finality_goes_on_for_eight_blocks_in_which_the_laggard_shows_nothing_and_leads_nothing() {
+fn finality_goes_on_for_256_blocks_in_which_the_laggard_shows_nothing_and_leads_nothing() {
     let mut net = five_of_seven(|_| {});
-    let height = hold_up(&mut net, 14);
+    let height = hold_up(&mut net, MAX_LAG_BLOCKS + 6);
     let published = net.updates(LAGGARD).len();
     // Those are more than a turn of all leaders, and every slot has its block.
     for lag in 1..=MAX_LAG_BLOCKS {
@@ -69,7 +71,8 @@ fn finality_goes_on_for_eight_blocks_in_which_the_laggard_shows_nothing_and_lead
     let is_block = |it: &Update| matches!(it, Update::Confirmed(_) | Update::Final(_));
     assert!(!net.updates(LAGGARD)[published..].iter().any(is_block));
     net.until_paid(ALICE, 1);
-    net.until("finality is back", 5_000, |net| net.final_height(LAGGARD) > height + 14);
+    let is_back = |net: &Net| net.final_height(LAGGARD) > height + MAX_LAG_BLOCKS + 6;
+    net.until("finality is back", 5_000, is_back);
 }
 
 #[test]
@@ -129,11 +132,11 @@ fn after_a_blackout_the_laggard_alone_has_what_it_vouched_for_and_its_card_shows
     let (mut net, height) = with_vouched_payment();
     (0..=LAGGARD).for_each(|at| net.cut_power(at));
     let card = net.card(LAGGARD).unwrap();
-    assert_eq!(card.holdings.block.height.0, height + 4);
+    assert_eq!(card.holdings.block.height.0, height + VOUCHED_BLOCKS);
     assert_eq!(card.holdings.finalized.height.0, height);
     (0..LAGGARD).for_each(|at| net.replace_disk(at, MemDisk::new()));
     let assembled = net.restart(&[0, 1, 2, 3, 4, 5, 6], true).unwrap();
-    assert_eq!(assembled.base.height.0, height + 4);
+    assert_eq!(assembled.base.height.0, height + VOUCHED_BLOCKS);
     (0..7).for_each(|at| net.start(at));
     net.until_paid(ALICE, 1);
 }

@@ -47,7 +47,7 @@ impl Stored {
 pub(crate) enum Stage {
     /// The chain has passed it by. Only the block is in memory, in case it is wanted again.
     Dormant,
-    /// It is wanted, but its ancestors are missing or too many of them have yet to run.
+    /// It is wanted, but its ancestors are missing or too many of them have yet to run. It may be in the log.
     Wanted,
     /// Its batches are being read back from the log.
     Loading,
@@ -168,6 +168,12 @@ impl Candidate {
     /// Its result and its place in the log, once it has both.
     pub(crate) fn held(&self) -> Option<(&Executed, Location)> {
         self.executed().zip(self.stored.location())
+    }
+
+    /// Whether it is wanted and is in the log, with its batches.
+    pub(crate) fn is_logged(&self) -> bool {
+        self.stored.location().is_some()
+            && !matches!(self.stage, Stage::Dormant | Stage::Invalid(_))
     }
 
     pub(crate) fn is_dormant(&self) -> bool {

@@ -25,8 +25,9 @@ use crate::{Halt, Header};
 const MAX_CANDIDATES: usize = 2_048;
 /// The most proposals that are worked on before any majority has voted for them.
 const MAX_UNCERTIFIED: usize = 3;
-/// A producer vouches for at most this many blocks beyond the last that it has run.
-const MAX_VOUCHED: usize = 8;
+/// A producer vouches for at most this many blocks beyond the last that it has run. Safety needs no bound.
+/// This one keeps their headers few, and keeps it well short of a state sync, which would drop them.
+pub(super) const MAX_VOUCHED: usize = 256;
 /// The most blocks that are sought for consensus at once.
 const MAX_SOUGHT: usize = 4;
 
@@ -421,7 +422,8 @@ impl marrowgate_consensus::Chain for Tree {
                 }
             }
             Stage::Invalid(_) => Holding::Invalid,
-            _ if candidate.batches().is_some() && candidate.stored != Stored::No => {
+            _ if candidate.is_logged() => Holding::Executing,
+            _ if candidate.batches().is_some() && candidate.stored == Stored::Writing => {
                 Holding::Executing
             }
             _ => Holding::Missing,
@@ -431,11 +433,10 @@ impl marrowgate_consensus::Chain for Tree {
     fn may_vouch(&self, block: &BlockRef) -> bool {
         let unrun = || self.lineage(block.hash).take_while(|(_, it)| it.executed().is_none());
         let Some((_, first)) = unrun().take(MAX_VOUCHED).last() else { return false };
-        let is_logged = |it: &Candidate| it.batches().is_some() && it.stored.location().is_some();
         self.allows_vouching()
             && self.trunk.confirmed().state.epoch().number == block.round.epoch()
             && matches!(self.holding(first.block.parent), Holding::Held { .. })
-            && unrun().all(|(_, it)| is_logged(it))
+            && unrun().all(|(_, it)| it.is_logged())
             && self
                 .get(block.hash)
                 .is_some_and(|it| (it.block.round, it.block.height) == (block.round, block.height))
