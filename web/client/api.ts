@@ -391,7 +391,16 @@ export interface Body extends Conditions {
   expires: Whole | null;
   /** The key that signs, if the sender is a member's account. */
   key?: Address;
+  /** Present if the signer is a passkey. The id covers only that, and not what it holds. */
+  assertion?: Assertion;
   action: Action;
+}
+
+export interface Assertion {
+  /** Its compressed point on P-256, and then a byte of salt. */
+  passkey: Hex;
+  authenticator_data: Hex;
+  client_data: Hex;
 }
 
 export interface Transaction extends Body {

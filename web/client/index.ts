@@ -22,6 +22,7 @@ export { chainId, genesisHash } from "./genesis.ts";
 export { Key, type SigningKey } from "./key.ts";
 export { Invitation, MAX_MEMO_BYTES, memberAddress, memberNumber } from "./members.ts";
 export { type Invited, PASS_MS } from "./pass.ts";
+export { type Asserted, passkeyAddress, passkeyOf } from "./passkey.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";
 export { type SealedKey, sealedKeyIn, sealKey, unsealKey } from "./sealed.ts";
 export { Prover, type SealedVote } from "./secret.ts";

@@ -5,9 +5,10 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { addressBytes, addressOf } from "./address.ts";
-import type { Address, Hex } from "./api.ts";
+import type { Address, Hex, Transaction } from "./api.ts";
 import { type Bytes, fromHex } from "./borsh.ts";
 import { BadValue } from "./errors.ts";
+import type { Asserted } from "./passkey.ts";
 
 export function statement(namespace: string, digest: Bytes): Bytes {
   return concatBytes(Uint8Array.of(namespace.length), utf8ToBytes(namespace), digest);
@@ -30,7 +31,17 @@ export function signsNothing(address: Address): boolean {
 /** Anything that signs, such as a key that the browser keeps and will not hand over. */
 export interface SigningKey {
   readonly address: Address;
-  sign(message: Bytes): Hex | Promise<Hex>;
+  /** A passkey takes the message as its challenge, and answers with an assertion. */
+  readonly isPasskey?: boolean;
+  sign(message: Bytes): Hex | Promise<Hex | Asserted>;
+}
+
+export async function witness(
+  key: SigningKey,
+  message: Bytes,
+): Promise<Pick<Transaction, "signature" | "assertion">> {
+  const signed = await key.sign(message);
+  return typeof signed === "string" ? { signature: signed } : signed;
 }
 
 /** A key that signs. Logging it or turning it into JSON shows only its address. */

@@ -4,7 +4,8 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
 import type { Address, Hex } from "./api.ts";
 import { digest, fromHex, integer, option, string } from "./borsh.ts";
-import { type SigningKey, statement } from "./key.ts";
+import { type SigningKey, statement, witness } from "./key.ts";
+import { encodeAssertion } from "./passkey.ts";
 
 export const PASS_MS = 15 * 60_000;
 
@@ -27,11 +28,12 @@ export interface PassTerms {
 export async function signPass(key: SigningKey, terms: PassTerms): Promise<Hex> {
   const [account, expires] = [addressBytes(terms.account), integer("u64", terms.expires)];
   const signed = digest("sign", fromHex(terms.chain, 16), string(terms.origin), account, expires);
-  const signature = await key.sign(statement("marrowgate.pass", signed));
+  const { signature, assertion } = await witness(key, statement("marrowgate.pass", signed));
   const invited = option(terms.invited, ({ inviter, invitation }) =>
     concatBytes(addressBytes(inviter), fromHex(invitation, 64)),
   );
-  return bytesToHex(concatBytes(account, addressBytes(key.address), expires, invited)) + signature;
+  const proof = [fromHex(signature, 64), option(assertion, encodeAssertion)];
+  return bytesToHex(concatBytes(account, addressBytes(key.address), expires, invited, ...proof));
 }
 
 /** The passes that a client shows. While a key is being claimed or replaced, only one of them works. */

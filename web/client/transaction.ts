@@ -17,8 +17,9 @@ import type {
 } from "./api.ts";
 import * as borsh from "./borsh.ts";
 import { copy } from "./copy.ts";
-import { holds, type Key, type SigningKey, statement } from "./key.ts";
+import { holds, type Key, type SigningKey, statement, witness } from "./key.ts";
 import { encodeKeyChange, encodeMotion, invites } from "./members.ts";
+import { asserts, PASSKEY_UNITS } from "./passkey.ts";
 
 export const NONCES_PER_WORD = 256;
 const NONCE_WORD_UNITS = 12;
@@ -118,6 +119,7 @@ export function encodeBody(body: Body): borsh.Bytes {
         borsh.integer("u32", basis.version),
       ),
     max_price != null && borsh.integer("u64", max_price),
+    body.assertion && new Uint8Array(),
   ];
   return concatBytes(
     borsh.fromHex(body.chain, 16),
@@ -152,12 +154,17 @@ function pays(action: Action): boolean {
   return action.type === "transfer" || (action.type === "call" && BigInt(action.value) > 0n);
 }
 
+function sizeUnits(bytes: number, byPasskey: boolean): number {
+  return Math.ceil(bytes / BYTES_PER_UNIT) + (byPasskey ? PASSKEY_UNITS : 0);
+}
+
 /** The most that a signer's call can cost. A node refuses it from a sender who has less. */
 export function maxFee(
   call: Call,
   unitPrice: Amount,
   isMember = false,
   hasMaxPrice = false,
+  byPasskey = false,
 ): Amount {
   const bytes =
     ENVELOPE_BYTES +
@@ -165,7 +172,7 @@ export function maxFee(
     (isMember ? KEY_BYTES : 0) +
     (hasMaxPrice ? PRICE_BYTES : 0) +
     encodeAction(call).length;
-  const size = Math.ceil(bytes / BYTES_PER_UNIT);
+  const size = sizeUnits(bytes, byPasskey);
   return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid(call, unitPrice)}`;
 }
 
@@ -177,7 +184,7 @@ export function leastBalance(
   sponsorship = 0n,
 ): bigint {
   const { action } = body;
-  const size = Math.ceil((encodeBody(body).length + SIGNATURE_BYTES) / BYTES_PER_UNIT);
+  const size = sizeUnits(encodeBody(body).length + SIGNATURE_BYTES, !!body.assertion);
   const fee = BigInt(size + (opensWord ? NONCE_WORD_UNITS : 0)) * BigInt(unitPrice);
   const isCall = action.type === "call" || action.type === "upgrade";
   const fees = fee + (isCall ? prepaid(action, unitPrice) : 0n);
@@ -199,11 +206,12 @@ export function signBody(body: Body, key: Key): Transaction {
 
 /** Whether a node would accept the signature. */
 export function isSigned(transaction: Transaction): boolean {
-  const { chain, sender, key = sender, action, signature } = transaction;
+  const { chain, sender, key = sender, action, signature, assertion } = transaction;
   const claim = action.type === "keys" && action.change.type === "claim" ? action.change : null;
-  return (
-    holds(key, message(transaction), signature) && (!claim || invites(chain, claim, sender, key))
-  );
+  const isOwn = assertion
+    ? asserts(key, message(transaction), { signature, assertion })
+    : holds(key, message(transaction), signature);
+  return isOwn && (!claim || invites(chain, claim, sender, key));
 }
 
 /** A u64 as the API writes it. It refuses a number that JavaScript has already rounded. */
@@ -287,7 +295,9 @@ export class Signer<K extends SigningKey = Key> {
     conditions: Conditions = {},
   ): Promise<Transaction> {
     const body = this.#body(action, expires, conditions);
-    return { ...body, signature: await this.#key.sign(message(body)) };
+    if (this.#key.isPasskey)
+      body.assertion = { passkey: "", authenticator_data: "", client_data: "" };
+    return { ...body, ...(await witness(this.#key, message(body))) };
   }
 
   #body(action: Action, expires: Whole | bigint | null, conditions: Conditions): Body {

@@ -1,6 +1,7 @@
 // The console at a gateway, which answers a member only while they show a pass.
 //
 // A pass is signed whenever a key is at hand anyway, so paying or voting also keeps the member signed in.
+// A passkey that signs for itself asks the member each time, so it renews only a pass that is about to end.
 // It only reads, and lasts 15 minutes, so the browser stores it for its other tabs.
 
 import { type Address, type Hex, type Invited, PASS_MS, type SigningKey } from "../client/index.ts";
@@ -11,6 +12,8 @@ import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts
 const PASSES = "marrowgate.passes";
 /** A page gives a pass up this long before the gateway would. */
 const MARGIN_MS = 20_000;
+/** A pass that has this long left outlasts the wait for a transaction. */
+const AMPLE_MS = 3 * 60_000;
 const LOOK_MS = 1_000;
 const MAX_PASSES = 4;
 
@@ -47,6 +50,13 @@ export async function holdPass(account: Address, key: SigningKey, invited?: Invi
   const others = passes.value.filter((it) => it.account === account && it.key !== key.address);
   const own = { account, key: key.address, text, isInvitation: !!invited, signed };
   use([own, ...others].slice(0, MAX_PASSES));
+}
+
+/** The same, unless that would ask the member for a pass which they do not need yet. */
+export async function renewPass(account: Address, key: SigningKey) {
+  const isAmple = (it: Held) =>
+    it.key === key.address && Date.now() - it.signed < PASS_MS - AMPLE_MS;
+  if (!(key.isPasskey && passes.value.some(isAmple))) await holdPass(account, key);
 }
 
 export function dropPasses(): void {

@@ -20,6 +20,8 @@ import {
   transactionId,
 } from "../client/index.ts";
 import { isFrozen, signingKeyOf } from "./actors.ts";
+import { COOPERATIVE } from "./format.ts";
+import { moveOn } from "./member/membership.ts";
 import { LIVE, node, sender, unlessForgotten, useChain, useLoad } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
@@ -131,7 +133,9 @@ export async function signAndSend(
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];
   rewrite((all) => [...all, { ...about, id, from, nonce: String(transaction.nonce) }]);
-  deliver(id, transaction, given.onEnd);
+  // At a gateway the member is moved when they sign in, and they manage their keys undisturbed.
+  const mayMove = !COOPERATIVE && action.type !== "keys" && !given.onEnd;
+  deliver(id, transaction, given.onEnd).then(() => mayMove && seenFinal.has(id) && moveOn(key));
 }
 
 async function deliver(id: Hex, transaction: Transaction, onEnd?: OnEnd): Promise<void> {

@@ -5,9 +5,10 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { after, type TestContext, test } from "node:test";
 import { Client, Key, Treasury } from "../client/index.ts";
+import { routes } from "../console/routes.ts";
 import { launch, type Visit } from "./browser.ts";
-import { Devnet, PROGRAM } from "./devnet.ts";
-import { claim, phone } from "./phone.ts";
+import { Devnet, PROGRAM, until } from "./devnet.ts";
+import { claim, claimUnderOldRules, phone } from "./phone.ts";
 import { freePort, nginx } from "./proxies.ts";
 import { SmallCoop, signedBy } from "./small-coop.ts";
 
@@ -15,8 +16,8 @@ const NAME = "Rye & <Sons> Co-op";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([browser.close(), net.stop()]));
-const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di", "ed"]);
-await coop.run("dividend", "--id", "spring", "50");
+const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di", "ed", "flo", "gus"]);
+await coop.run("dividend", "--id", "spring", "70");
 await Promise.all([
   coop.run("bank offer", "--currency", "EUR"),
   coop.run("ballot open", "--id", "agm", "Buy the bakery?"),
@@ -124,6 +125,38 @@ for (const [id, hasPrf] of [
     await device.see("The invitation has been used.");
   });
 }
+
+test("every page names the cooperative, whether or not anyone has signed in", async (t) => {
+  const [url, { link, account }] = await Promise.all([site(t), coop.invite("gus")]);
+  const device = await phone(t, browser, url, true);
+  const visitAll = async () => {
+    for (const route of Object.values(routes)) {
+      const make = route as unknown as (...parts: string[]) => string;
+      await device.follow(typeof route === "string" ? route : make(coop.fund, account, "agm"));
+      await assertNamed(device);
+    }
+  };
+  await visitAll();
+  await claim(device, link);
+  await visitAll();
+});
+
+test("signing in moves a member from a derived key to their passkey", async (t) => {
+  const [url, { link, account }] = await Promise.all([site(t), coop.invite("flo")]);
+  const device = await phone(t, browser, url, false);
+  const keys = () => net.client.accountKeys(account);
+  await claimUnderOldRules(device, link);
+  const derived = (await keys()).keys;
+  await device.page.evaluate(() => localStorage.removeItem("marrowgate.passes"));
+  await device.page.reload();
+  await device.press("Sign in with your passkey");
+  await until(async () => (await keys()).former_keys?.length);
+  await device.open("pay", Key.generate().address, "1", "tea");
+  await device.press(/^Pay$/);
+  await device.see("You have paid this.");
+  assert.deepEqual([(await keys()).former_keys, (await keys()).keys.length], [derived, 1]);
+  assert.ok(device.sent.some((it) => it.includes("authenticator_data")));
+});
 
 test("a second device is added by the first, and replaces its own passkey", async (t) => {
   const [url, { link }] = await Promise.all([site(t), coop.invite("cy")]);

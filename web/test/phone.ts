@@ -33,3 +33,16 @@ export async function claim(device: Visit & { follow: (link: string) => unknown 
   await device.press("Set up my account");
   await device.see("Your money");
 }
+
+/** The page is told that the chain has rules 5, so a passkey without PRF gives a derived key. */
+export async function claimUnderOldRules(device: Parameters<typeof claim>[0], link: string) {
+  await device.page.addInitScript(() => {
+    const real = fetch;
+    window.fetch = async (...request) => {
+      const reply = await real(...request);
+      if (!location.hash.startsWith("#/claim") || !reply.url.includes("/v1/chain")) return reply;
+      return new Response(JSON.stringify({ ...(await reply.json()), rules: 5 }), reply);
+    };
+  });
+  await claim(device, link);
+}

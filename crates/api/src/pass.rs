@@ -5,13 +5,14 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Address, ChainId, Claim, SecretKey, Signature, Statement, Timestamp, encode, invitation,
+    Address, ChainId, Claim, SecretKey, Signature, SoftPasskey, Statement, Timestamp, Witness,
+    encode, invitation,
 };
 
 /// A key's signed request to read one account at one gateway, for a short time. It moves no money.
 ///
 /// Its text is its borsh form in hexadecimal, and goes in the header [`PASS`](crate::header::PASS).
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pass {
     /// The account.
     pub account: Address,
@@ -21,7 +22,8 @@ pub struct Pass {
     pub expires: Timestamp,
     /// For a one-time key, its inviter and the inviter's signature.
     pub invitation: Option<(Address, Signature)>,
-    signature: Signature,
+    /// The key's signature.
+    pub witness: Witness,
 }
 
 /// Text that is no [`Pass`].
@@ -45,18 +47,28 @@ impl Pass {
         invitation: Option<(Address, Signature)>,
         expires: Timestamp,
     ) -> Self {
-        let signature = key.sign(&statement(chain, gateway, account, expires));
-        Self { account, key: key.address(), expires, invitation, signature }
+        let witness = key.sign(&statement(chain, gateway, account, expires)).into();
+        Self { account, key: key.address(), expires, invitation, witness }
+    }
+
+    /// The same with a passkey.
+    pub fn sign_by_passkey(
+        (chain, gateway): (ChainId, &str),
+        account: Address,
+        key: &SoftPasskey,
+        expires: Timestamp,
+    ) -> Self {
+        let witness = key.sign(&statement(chain, gateway, account, expires));
+        Self { account, key: key.address(), expires, invitation: None, witness }
     }
 
     /// Whether its key has signed it for this gateway, and any inviter has signed for that key.
     pub fn holds(&self, chain: ChainId, gateway: &str) -> bool {
-        let Self { account, key, expires, signature, .. } = *self;
+        let Self { account, key, expires, .. } = *self;
         let is_invited = |(signer, signature)| {
             Claim { signer, statement: invitation(chain, account, key), signature }.holds()
         };
-        Claim { signer: key, statement: statement(chain, gateway, account, expires), signature }
-            .holds()
+        self.witness.claim(key, statement(chain, gateway, account, expires)).holds()
             && self.invitation.is_none_or(is_invited)
     }
 }

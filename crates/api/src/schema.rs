@@ -66,6 +66,17 @@ pub struct BlockRef {
     pub state_root: Hex,
 }
 
+/// What a passkey's signature covers. The last two fields hold at most 512 bytes together.
+#[derive(ToSchema)]
+pub struct Assertion {
+    /// Its compressed point on P-256, and then a byte of salt.
+    pub passkey: Hex,
+    /// WebAuthn's `authenticatorData`.
+    pub authenticator_data: Hex,
+    /// WebAuthn's `clientDataJSON`.
+    pub client_data: Hex,
+}
+
 /// One producer's signed vote.
 #[derive(ToSchema)]
 pub struct Vote {

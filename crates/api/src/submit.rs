@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Action, Address, Amount, Basis, Body, Call, ChainId, ChangeStep, Conditions, Hash, Height,
-    KeyChange, Motion, Nonce, Signature, Timestamp, Transaction, TxId, Units,
+    Action, Address, Amount, Assertion, Basis, Body, Call, ChainId, ChangeStep, Conditions, Hash,
+    Height, KeyChange, Motion, Nonce, Signature, Timestamp, Transaction, TxId, Units, Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -43,9 +43,13 @@ pub struct JsonTransaction {
     pub max_price: Option<Amount>,
     /// What it does.
     pub action: JsonAction,
-    /// The signer's Ed25519 signature.
+    /// The signer's Ed25519 signature, or a passkey's r and s.
     #[schema(value_type = schema::Hex)]
     pub signature: Signature,
+    /// Present if the signer is a passkey. It needs rules 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Assertion>)]
+    pub assertion: Option<Box<Assertion>>,
 }
 
 /// What a transaction does.
@@ -271,7 +275,8 @@ impl From<&Transaction> for JsonTransaction {
             basis: conditions.basis,
             max_price: conditions.max_price.map(|it| Amount(it.into())),
             action: action.into(),
-            signature: transaction.claim().signature,
+            signature: transaction.witness().signature,
+            assertion: transaction.witness().assertion.clone(),
         }
     }
 }
@@ -324,12 +329,27 @@ impl From<JsonAction> for Action {
 
 impl JsonTransaction {
     /// The body and its signature.
-    pub fn into_parts(self) -> (Body, Signature) {
-        let Self { chain, sender, nonce, expires, key, basis, max_price, action, signature } = self;
+    pub fn into_parts(self) -> (Body, Witness) {
+        let Self {
+            chain,
+            sender,
+            nonce,
+            expires,
+            key,
+            basis,
+            max_price,
+            action,
+            signature,
+            assertion,
+        } = self;
         // A price has 64 bits, so no signature holds for a larger one.
         let max_price = max_price.map(|it| it.0.try_into().unwrap_or(u64::MAX));
-        let (conditions, action) = (Conditions { basis, max_price }, action.into());
-        (Body { chain, sender, nonce, expires, key, conditions, action }, signature)
+        let (conditions, action) =
+            (Conditions { basis, max_price, by_passkey: assertion.is_some() }, action.into());
+        (
+            Body { chain, sender, nonce, expires, key, conditions, action },
+            Witness { signature, assertion },
+        )
     }
 }
 
@@ -437,7 +457,7 @@ pub enum SubmitReply {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::SecretKey;
+    use marrowgate_types::{SecretKey, SoftPasskey};
 
     use super::*;
 
@@ -484,14 +504,17 @@ mod tests {
                 conditions: Conditions {
                     basis: Some(Basis { turn: 1, term: u64::MAX, version: 2 }),
                     max_price: Some(u64::MAX),
+                    by_passkey: false,
                 },
                 action,
             };
-            let signed = body.sign(&key).unwrap();
-            let text = serde_json::to_string(&JsonTransaction::from(&signed)).unwrap();
-            let parsed: JsonTransaction = serde_json::from_str(&text).unwrap();
-            let (body, signature) = parsed.into_parts();
-            assert_eq!(Transaction::new(body, signature).unwrap(), signed);
+            let by_passkey = body.clone().sign_by_passkey(&SoftPasskey::from_seed(1));
+            for signed in [body.sign(&key).unwrap(), by_passkey.unwrap()] {
+                let text = serde_json::to_string(&JsonTransaction::from(&signed)).unwrap();
+                let parsed: JsonTransaction = serde_json::from_str(&text).unwrap();
+                let (body, signature) = parsed.into_parts();
+                assert_eq!(Transaction::new(body, signature).unwrap(), signed);
+            }
         }
     }
 }

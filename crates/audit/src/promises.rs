@@ -157,7 +157,7 @@ impl Promises {
         after: &State,
         found: &mut Findings,
     ) -> Result<()> {
-        let large = transactions.iter().filter(|it| it.size_bytes() > FREE_LOSER_BYTES);
+        let large = transactions.iter().filter(|it| it.plain_bytes() > FREE_LOSER_BYTES);
         let large: HashSet<_> = large.map(|it| it.id()).collect();
         for &receipt @ &Receipt { id, sender, nonce, .. } in new {
             let may_lose = large.contains(&id) && self.paid.insert(id);

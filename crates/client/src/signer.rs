@@ -119,7 +119,8 @@ impl Signer {
     ) -> Result<Transaction, Oversized> {
         let (chain, sender) = (self.chain, self.address());
         let key = self.account.map(|_| self.key.address());
-        let conditions = Conditions { basis, max_price: self.max_price.get().copied() };
+        let conditions =
+            Conditions { basis, max_price: self.max_price.get().copied(), ..Conditions::NONE };
         Body { chain, sender, nonce, expires, key, conditions, action }.sign(&self.key)
     }
 }

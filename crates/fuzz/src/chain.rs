@@ -6,7 +6,7 @@ use marrowgate_ledger::Outcome;
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Conditions, Fuel, Hash, KeyChange, Motion, Nonce, Order,
-    Params, SecretKey, Signature, Timestamp, Transaction, Units, encode,
+    Params, SecretKey, Signature, SoftPasskey, Timestamp, Transaction, Units, encode,
 };
 use marrowgate_vm::{Guest, Host, Interrupt, Limits, Machine, Module, NoPages};
 
@@ -74,7 +74,10 @@ pub(crate) fn sample_transactions() -> Vec<Transaction> {
 }
 
 pub(crate) fn transactions() -> Vec<Vec<u8>> {
-    vec![encode(&sample_transactions()), encode(&of_members())]
+    let passkey = SoftPasskey::from_seed(1);
+    let by_passkey = |it: &Transaction| it.body().clone().sign_by_passkey(&passkey).unwrap();
+    let by_passkey = of_members().iter().map(by_passkey).collect();
+    [sample_transactions(), of_members(), by_passkey].iter().map(encode).collect()
 }
 
 /// A member is invited, sponsored and paid. They claim and spend, and their keys change.
@@ -140,6 +143,8 @@ pub(crate) fn check_transactions(bytes: &[u8]) -> bool {
     for transaction in
         transactions.into_iter().filter(|it| !parties(it).contains(&first_contract()))
     {
+        assert_eq!(encode(&transaction).len(), transaction.size_bytes());
+        _ = transaction.claim();
         let _ = chain.state().admit(&transaction, chain.state().time()).unwrap();
         chain.submit(transaction);
     }

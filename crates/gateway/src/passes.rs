@@ -81,7 +81,7 @@ impl Gateway {
         let text = headers.get(header::PASS).ok_or_else(|| {
             Refusal::wanting_pass("this gateway answers only members: sign in, or give your key")
         })?;
-        let pass: Pass = (text.to_str().ok().and_then(|it| it.parse().ok()))
+        let mut pass: Pass = (text.to_str().ok().and_then(|it| it.parse().ok()))
             .ok_or_else(|| Refusal::denied("the pass is malformed"))?;
         let now = marrowgate_os::now();
         if pass.expires <= now || pass.expires > now.after_ms(Pass::LIFE_MS + SKEW_MS) {
@@ -103,6 +103,8 @@ impl Gateway {
         {
             return Err(Refusal::wanting_pass(NOT_THE_KEY));
         }
+        // It has been checked, and would triple the memory that an entry takes.
+        pass.witness.assertion = None;
         let pass = Arc::new(pass);
         self.passes.0.insert(Hash::of(text.as_bytes()), (pass.clone(), standing));
         Ok(Caller { pass, standing, is_checked: true })

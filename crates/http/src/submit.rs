@@ -28,7 +28,7 @@ use marrowgate_api::{
 };
 use marrowgate_os::moment;
 use marrowgate_replica::{Door, Passage, Refusal, Shortage};
-use marrowgate_types::{Action, Body, Signature, Transaction, Transactions};
+use marrowgate_types::{Action, Body, Transaction, Transactions, Witness};
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use tokio::time::Instant;
@@ -240,7 +240,11 @@ fn decode(payload: &Payload, is_lone: bool) -> Reply<Checked> {
     }
     let mut rest = &payload.bytes[..];
     let count = u32::deserialize(&mut rest).map_err(bad_borsh)? as usize;
-    let sent = (0..count).map(|_| BorshDeserialize::deserialize(&mut rest).map_err(bad_borsh));
+    let sent = (0..count).map(|_| {
+        let body = Body::deserialize(&mut rest).map_err(bad_borsh)?;
+        let witness = body.read_witness(&mut rest).map_err(bad_borsh)?;
+        Ok((body, witness))
+    });
     let checked = gather_valid(count, sent)?;
     rest.is_empty().then_some(checked).ok_or_else(|| bad_borsh("bytes follow the last transaction"))
 }
@@ -266,13 +270,13 @@ fn refuse_sprawl(payload: &Payload, is_lone: bool) -> Reply<()> {
 
 fn gather_valid(
     count: usize,
-    sent: impl Iterator<Item = Reply<(Body, Signature)>>,
+    sent: impl Iterator<Item = Reply<(Body, Witness)>>,
 ) -> Reply<Checked> {
     Refused::unless_within(count, SUBMIT_TRANSACTIONS, "transactions")?;
     let (mut verdicts, mut valid) = (Vec::with_capacity(count), Transactions::with_capacity(count));
     for parts in sent {
-        let (body, signature) = parts?;
-        let verdict = match valid.push(body, signature) {
+        let (body, witness) = parts?;
+        let verdict = match valid.push(body, witness) {
             Ok(()) => Verdict::Accepted,
             Err(oversized) => Verdict::Refused(Problem::new(ErrorCode::TooLarge, oversized)),
         };

@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use marrowgate_types::{ChainId, Claim, Hash, SecretKey, Statement};
+use marrowgate_types::{ChainId, Claim, Hash, SecretKey, SoftPasskey, Statement};
 
 const SIGNATURES: usize = 16_000;
 
@@ -25,4 +25,8 @@ fn main() {
         });
         println!("{size:5}  {new:6}  {seen:6}");
     }
+    let (key, statement) = (SoftPasskey::from_seed(0), signed_by(0).statement);
+    let (witness, signer, start) = (key.sign(&statement), key.address(), Instant::now());
+    assert!((0..SIGNATURES).all(|_| witness.claim(signer, statement).holds()));
+    println!("a passkey: {}", start.elapsed().as_nanos() / SIGNATURES as u128);
 }

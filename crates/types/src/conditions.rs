@@ -28,9 +28,11 @@ pub struct Conditions {
     pub basis: Option<Basis>,
     /// The most base units that it pays for a unit, beside any tip.
     pub max_price: Option<u64>,
+    /// Whether the signer is a passkey, so that an [assertion](crate::Assertion) follows the signature.
+    pub by_passkey: bool,
 }
 
 impl Conditions {
     /// The only ones that rules 5 and earlier ones know.
-    pub const NONE: Self = Self { basis: None, max_price: None };
+    pub const NONE: Self = Self { basis: None, max_price: None, by_passkey: false };
 }

@@ -55,11 +55,14 @@ pub use numbers::{
 pub use peer::Peer;
 pub use positions::Positions;
 pub use ranges::Ranges;
+pub use signature::passkey::{
+    Assertion, LongAssertion, MAX_ASSERTED_BYTES, Passkey, SoftPasskey, Witness,
+};
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use timeline::{Lineage, Restart, Timeline, TimelineTag};
 pub use transaction::{
     Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_MEMO_BYTES,
     MAX_MEMORY_MIB, MAX_METHOD_BYTES, MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES,
-    Oversized, Transaction, Transactions,
+    Oversized, PASSKEY_UNITS, Transaction, Transactions,
 };
 pub use vote::{BadCertificate, Certificate, Phase, Vote};

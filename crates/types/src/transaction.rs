@@ -19,9 +19,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::action_tag::Tag;
 use crate::hash::digest;
 use crate::{
-    APPROVAL_MS, Address, Amount, ChainId, ChangeStep, Claim, Conditions, Hash, KeyChange,
-    MAX_NAME_BYTES, MAX_ORDER_MEMBERS, Motion, Nonce, ORDER_LIFE_MS, Params, SecretKey, Signature,
-    Statement, Timestamp, TxId, Units, encode, hash_each, invitation,
+    APPROVAL_MS, Address, Amount, Assertion, ChainId, ChangeStep, Claim, Conditions, Hash,
+    KeyChange, MAX_NAME_BYTES, MAX_ORDER_MEMBERS, Motion, Nonce, ORDER_LIFE_MS, Params, SecretKey,
+    Signature, SoftPasskey, Statement, Timestamp, TxId, Units, Witness, encode, hash_each,
+    invitation,
 };
 
 /// The largest module that can be deployed.
@@ -44,6 +45,10 @@ pub const MAX_TRANSACTION_BYTES: usize = MAX_CODE_BYTES + 1024;
 const MAX_UPGRADE_BYTES: usize = MAX_CODE_BYTES + 512;
 /// A transaction's size counts one unit for this many bytes, in its fee and at least that in its weight.
 pub const BYTES_PER_UNIT: usize = 4;
+
+/// What a passkey adds to the size of any transaction: 138 units for the longest assertion, and the rest for
+/// a check that no batch speeds up. No id covers the assertion, so its real length must not count.
+pub const PASSKEY_UNITS: Units = Units(256);
 
 /// Parking a call, or starting it, takes as long as this many units of transfers.
 const CALL_UNITS: Units = Units(64);
@@ -221,15 +226,17 @@ const HAS_EXPIRY: u8 = 1;
 const HAS_KEY: u8 = 2;
 const HAS_BASIS: u8 = 4;
 const HAS_MAX_PRICE: u8 = 8;
+const BY_PASSKEY: u8 = 16;
 
 impl BorshSerialize for Body {
     fn serialize<W: Write>(&self, out: &mut W) -> io::Result<()> {
         let Self { chain, sender, nonce, expires, key, conditions, action } = self;
-        let Conditions { basis, max_price } = conditions;
+        let Conditions { basis, max_price, by_passkey } = conditions;
         let form = expires.map_or(0, |_| HAS_EXPIRY)
             | key.map_or(0, |_| HAS_KEY)
             | basis.map_or(0, |_| HAS_BASIS)
-            | max_price.map_or(0, |_| HAS_MAX_PRICE);
+            | max_price.map_or(0, |_| HAS_MAX_PRICE)
+            | if *by_passkey { BY_PASSKEY } else { 0 };
         (chain, sender, nonce, form).serialize(out)?;
         expires.iter().try_for_each(|time| time.serialize(out))?;
         key.iter().try_for_each(|key| key.serialize(out))?;
@@ -242,8 +249,8 @@ impl BorshSerialize for Body {
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
         let (chain, sender, nonce, form): (_, _, _, u8) = <_>::deserialize_reader(input)?;
-        if form & !(HAS_EXPIRY | HAS_KEY | HAS_BASIS | HAS_MAX_PRICE) != 0 {
-            let why = format!("the byte after the nonce is {form}, and must be at most 15");
+        if form & !(HAS_EXPIRY | HAS_KEY | HAS_BASIS | HAS_MAX_PRICE | BY_PASSKEY) != 0 {
+            let why = format!("the byte after the nonce is {form}, and must be at most 31");
             return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
         Ok(Self {
@@ -255,6 +262,7 @@ impl BorshDeserialize for Body {
             conditions: Conditions {
                 basis: read_if(form & HAS_BASIS != 0, input)?,
                 max_price: read_if(form & HAS_MAX_PRICE != 0, input)?,
+                by_passkey: form & BY_PASSKEY != 0,
             },
             action: <_>::deserialize_reader(input)?,
         })
@@ -506,23 +514,37 @@ impl Body {
     /// Signs the body. `key` must be the [signer](Self::signer)'s, or no node accepts the result.
     pub fn sign(self, key: &SecretKey) -> Result<Transaction, Oversized> {
         let mut transaction = Transaction::new(self, Signature::ZERO)?;
-        transaction.signature = key.sign(&transaction.claim().statement);
+        transaction.witness.signature = key.sign(&transaction.statement());
         Ok(transaction)
+    }
+
+    /// The same with a passkey.
+    pub fn sign_by_passkey(mut self, key: &SoftPasskey) -> Result<Transaction, Oversized> {
+        self.conditions.by_passkey = true;
+        let unsigned = Transaction::new(self, Signature::ZERO)?;
+        let witness = key.sign(&unsigned.statement());
+        Transaction::new(unsigned.body, witness)
+    }
+
+    /// Reads what follows it in a transaction.
+    pub fn read_witness(&self, input: &mut impl Read) -> io::Result<Witness> {
+        let signature = <_>::deserialize_reader(input)?;
+        Ok(Witness { signature, assertion: read_if(self.conditions.by_passkey, input)? })
     }
 }
 
-/// A signed transaction. It is encoded as its body followed by its signature.
+/// A signed transaction. It is encoded as its body followed by its signature and any assertion.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Transaction {
     body: Body,
-    signature: Signature,
+    witness: Witness,
     id: TxId,
-    size_bytes: usize,
+    plain_bytes: usize,
 }
 
 impl Transaction {
     /// Joins a body to a signature, without checking the signature.
-    pub fn new(body: Body, signature: Signature) -> Result<Self, Oversized> {
+    pub fn new(body: Body, witness: impl Into<Witness>) -> Result<Self, Oversized> {
         body.action.check_size()?;
         let (mut short, named) = ([0; SHORT_BYTES], (ID_PREFIX, &body));
         let mut rest = &mut short[..];
@@ -530,8 +552,15 @@ impl Transaction {
             Ok(length) => &short[..length],
             Err(_) => &encode(&named)[..],
         };
-        let size_bytes = bytes.len() - ID_PREFIX.len() + signature.0.len();
-        Ok(Self { body, signature, id: TxId(Hash::of(bytes).0), size_bytes })
+        let (id, body_bytes) = (TxId(Hash::of(bytes).0), bytes.len() - ID_PREFIX.len());
+        Ok(Self::join(body, witness.into(), id, body_bytes))
+    }
+
+    /// The body decides whether there is an assertion. A witness of the other kind fails its check.
+    fn join(body: Body, mut witness: Witness, id: TxId, body_bytes: usize) -> Self {
+        witness.assertion = (body.conditions.by_passkey)
+            .then(|| witness.assertion.unwrap_or_else(|| Assertion::EMPTY.into()));
+        Self { body, witness, id, plain_bytes: body_bytes + size_of::<Signature>() }
     }
 
     /// The hash of the body.
@@ -544,14 +573,25 @@ impl Transaction {
         &self.body
     }
 
+    /// What shows that it was signed.
+    pub fn witness(&self) -> &Witness {
+        &self.witness
+    }
+
     /// The length of the encoding.
     pub fn size_bytes(&self) -> usize {
-        self.size_bytes
+        self.plain_bytes + self.witness.assertion.as_ref().map_or(0, |it| it.size_bytes())
+    }
+
+    /// The same without any assertion, and so alike for all copies with one id. Results depend on this.
+    pub fn plain_bytes(&self) -> usize {
+        self.plain_bytes
     }
 
     /// The units that the size costs. They are never refunded.
     pub fn size_units(&self) -> Units {
-        Units(self.size_bytes.div_ceil(BYTES_PER_UNIT) as u64)
+        let for_passkey = if self.body.conditions.by_passkey { PASSKEY_UNITS } else { Units::ZERO };
+        Units(self.plain_bytes.div_ceil(BYTES_PER_UNIT) as u64) + for_passkey
     }
 
     /// The work that it gives a block even if no contract runs, in units of a transfer's size.
@@ -586,11 +626,14 @@ impl Transaction {
         self.handling().min(params.ordinary_units)
     }
 
+    fn statement(&self) -> Statement {
+        // With this short namespace, Ed25519's inner hash takes one SHA-512 block.
+        Statement::of_digest("marrowgate.tx", self.id.0)
+    }
+
     /// The claim that its signer signed this transaction.
     pub fn claim(&self) -> Claim {
-        // With this short namespace, Ed25519's inner hash takes one SHA-512 block.
-        let statement = Statement::of_digest("marrowgate.tx", self.id.0);
-        Claim { signer: self.body.signer(), statement, signature: self.signature }
+        self.witness.claim(self.body.signer(), self.statement())
     }
 
     /// Every signature that must hold for it to be valid: its own, and that of an invitation in it.
@@ -628,12 +671,16 @@ impl Transactions {
     }
 
     /// Adds what [`Transaction::new`] would make.
-    pub fn push(&mut self, body: Body, signature: Signature) -> Result<(), Oversized> {
+    pub fn push(&mut self, body: Body, witness: impl Into<Witness>) -> Result<(), Oversized> {
         body.action.check_size()?;
         let start = self.named.len() + ID_PREFIX.len();
         (ID_PREFIX, &body).serialize(&mut self.named).expect("writing to memory cannot fail");
-        let size_bytes = self.named.len() - start + signature.0.len();
-        self.all.push(Transaction { body, signature, id: TxId::ZERO, size_bytes });
+        self.all.push(Transaction::join(
+            body,
+            witness.into(),
+            TxId::ZERO,
+            self.named.len() - start,
+        ));
         Ok(())
     }
 
@@ -641,7 +688,7 @@ impl Transactions {
     pub fn finish(mut self) -> Vec<Transaction> {
         let mut rest = &self.named[..];
         let named = self.all.iter().map(|it| {
-            let length = ID_PREFIX.len() + it.size_bytes - it.signature.0.len();
+            let length = ID_PREFIX.len() + it.plain_bytes - size_of::<Signature>();
             rest.split_off(..length).expect("each was written")
         });
         let ids = hash_each(&named.collect::<Vec<_>>());
@@ -652,14 +699,15 @@ impl Transactions {
 
 impl BorshSerialize for Transaction {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (&self.body, self.signature).serialize(writer)
+        (&self.body, self.witness.signature).serialize(writer)?;
+        self.witness.assertion.iter().try_for_each(|it| it.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Transaction {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (body, signature) = BorshDeserialize::deserialize_reader(reader)?;
-        Self::new(body, signature)
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        let body = Body::deserialize_reader(reader)?;
+        let witness = body.read_witness(reader)?;
+        Self::new(body, witness).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }

@@ -164,7 +164,7 @@ fn the_reserved_values_of_the_expiry_byte_are_refused() {
     let keyed = Body { key: Some(key(2).address()), ..expiring.clone() };
     assert_eq!(borsh::from_slice::<Body>(&encode(&keyed)).unwrap(), keyed);
     for mut bytes in [encode(transfer().body()), encode(&expiring), encode(&keyed)] {
-        for flags in 16..=u8::MAX {
+        for flags in 32..=u8::MAX {
             bytes[EXPIRES_AT] = flags;
             assert!(<Body as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).is_err());
         }
@@ -175,7 +175,10 @@ fn the_reserved_values_of_the_expiry_byte_are_refused() {
 fn conditions_lie_between_the_key_and_the_action() {
     let plain = transfer().body().clone();
     let basis = Some(Basis { turn: 1, term: 2, version: 3 });
-    let body = Body { conditions: Conditions { basis, max_price: Some(4) }, ..plain.clone() };
+    let body = Body {
+        conditions: Conditions { basis, max_price: Some(4), by_passkey: false },
+        ..plain.clone()
+    };
     let fields = encode(&(12u8, 1u32, 2u64, 3u32, 4u64));
     let mut expected = encode(&plain);
     expected.splice(EXPIRES_AT..=EXPIRES_AT, fields);

@@ -14,6 +14,7 @@ import {
   type TransactionInfo,
 } from "../../client/index.ts";
 import { keysOf } from "../actors.ts";
+import { signsByPasskey } from "../member/membership.ts";
 import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
 import { Loaded, Notice, Text, TransactionLink } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
@@ -137,6 +138,7 @@ export function Answer({ board, proposal, officer, subject, effects, busy }: Pro
     SLOW,
   );
   const [limit, isMember] = [maxPrice(terms), memberNumber(officer) !== null];
+  const form = [isMember, !!limit, signsByPasskey(officer)] as const;
   const send = async (action: Action, choice: number) => {
     const mayLoad = choice === APPROVAL && "Import" in proposal.action;
     const onEnd = mayLoad ? (ended: TransactionInfo) => loadAfter(board, ended) : undefined;
@@ -172,12 +174,12 @@ export function Answer({ board, proposal, officer, subject, effects, busy }: Pro
     // An order about members' accounts is no call, and pays only for its size.
     const fee =
       approval.type === "call"
-        ? `${BigInt(maxFee(approval, highestUnitPrice(terms), isMember, !!limit)) + loading}`
+        ? `${BigInt(maxFee(approval, highestUnitPrice(terms), ...form)) + loading}`
         : null;
     // A rise that has yet to come keeps nobody from approving.
     const due =
       approval.type === "call"
-        ? BigInt(maxFee(approval, terms.params.unit_price, isMember, !!limit)) + loadingNow
+        ? BigInt(maxFee(approval, terms.params.unit_price, ...form)) + loadingNow
         : 1n;
     const isAffordable = purses.some((it) => BigInt(it) >= due);
     return (

@@ -37,7 +37,7 @@ async function load({ treasury }: Board, officer: Address, approval?: Hex): Prom
     const isFile = keyOf(key.address) !== null;
     // A key file is looked up for each signature, so that forgetting it ends the work.
     const sign = async (message: Uint8Array) => (isFile ? await open() : key).sign(message);
-    const signer = await sender.signer({ address: key.address, sign });
+    const signer = await sender.signer({ address: key.address, isPasskey: key.isPasskey, sign });
     const signed = approval ? await sender.signedTransaction(approval) : null;
     signer.forAccount(officer).limitPrice(signed?.transaction.max_price);
     await new Board(sender, treasury).finishImport(signer);

@@ -202,7 +202,9 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
         <Copy text={made.key}>Copy the key</Copy>
       </Card>
       {!mayAsk && "account" in made && (
-        <Act work={() => unlock(made)}>See whether it has been approved</Act>
+        <Act work={async () => holdPass(account, await unlock(made))}>
+          See whether it has been approved
+        </Act>
       )}
       {!replacing && <Act work={make}>Start again with a new passkey</Act>}
     </>

@@ -12,15 +12,16 @@ import { routes } from "../routes.ts";
 import { signAndSend } from "../sent.ts";
 import { useWatched, Watched } from "../storage.ts";
 import { madeFor, makeKey, signIn, signOut } from "./membership.ts";
-import { idOf, SharedLink } from "./parts.tsx";
+import { Act, idOf, SharedLink, signInWithPasskey } from "./parts.tsx";
 import type { Membership } from "./passkey.ts";
 import { Send } from "./sending.tsx";
 
 /** How many changes have ended in this tab. The frame and the page both read the keys anew then. */
 const changes = new Watched(0);
 
-function useKeys({ account }: Membership) {
-  const { reload, ...keys } = useLoad(() => keysOf(account), [account], SLOW);
+function useKeys({ account, key }: Membership) {
+  // An answer from before the member moved to this key would send them back to the old one.
+  const { reload, ...keys } = useLoad(() => keysOf(account), [account, key], SLOW);
   useOnChange(useWatched(changes), reload);
   return keys;
 }
@@ -119,7 +120,13 @@ export function Warnings({ member, isJoining }: { member: Membership; isJoining:
         <a href={routes.join(member.treasury, COOPERATIVE ? member.account : "")}>
           Set it up again
         </a>
-        .
+        .{" "}
+        {member.passkey && (
+          <>
+            If you have used the same passkey on another device since, you need only{" "}
+            <Act work={signInWithPasskey}>Sign in again</Act>
+          </>
+        )}
       </Notice>
     );
   }
@@ -164,7 +171,7 @@ function ReplacePasskey({
   const successor = () =>
     madeFor(account)
       .slice(0, 1)
-      .find(({ key }) => key !== member.key && !found.former_keys?.includes(key));
+      .find(({ key, passkey }) => passkey !== member.passkey && !found.former_keys?.includes(key));
   const sign = async () => {
     const { key } = successor() ?? (await makeKey(account, treasury, name));
     await signAndSend(account, { type: "keys", change: { type: "add", key } }, { subject });

@@ -5,8 +5,9 @@
 // forgotten, since the board may approve any key that it has been given.
 
 import { type Address, addressBytes, type SigningKey } from "../../client/index.ts";
-import { dropPasses } from "../gateway.ts";
+import { dropPasses, holdPass, renewPass } from "../gateway.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "../storage.ts";
+import { move } from "./move.ts";
 import { enrol, type Membership, unlock } from "./passkey.ts";
 
 const MEMBER = "marrowgate.member";
@@ -76,5 +77,41 @@ export async function makeKey(
 
 /** The member's key, once they have confirmed, if `account` is theirs. */
 export async function keyFor(account: Address): Promise<SigningKey | null> {
-  return current.value?.account === account ? unlock(current.value) : null;
+  await moving;
+  if (current.value?.account !== account) return null;
+  const key = await unlock(current.value);
+  // The signature that it was asked for is worth trying even if the gateway is silent just now.
+  await renewPass(account, key).catch(() => {});
+  return key;
+}
+
+/** Whether what this browser signs for `account` costs a passkey's check. */
+export const signsByPasskey = (account?: Address): boolean =>
+  !!current.value?.signsAs && current.value.account === account;
+
+/** Nothing is signed while the key that would sign it is being dropped. */
+let moving: Promise<unknown> = Promise.resolve();
+
+/** Moves the member to their passkey if `key` calls for it, and says whether it did. Until then the key works. */
+export function moveOn(key: SigningKey): Promise<boolean> {
+  const work = async () => {
+    const member = current.value;
+    const next = member?.key === key.address && (await move(member, key, note).catch(() => null));
+    if (!next || current.value?.account !== next.account) return false;
+    dropPasses();
+    signIn(next);
+    return true;
+  };
+  const done = moving.then(work);
+  moving = done;
+  return done;
+}
+
+/** Has the member confirm, unless `held` is their key and has a pass, so that a gateway answers them. */
+export async function confirmMember(held?: SigningKey): Promise<void> {
+  const member = current.value;
+  if (!member) return;
+  const key = held ?? (await unlock(member));
+  if (!held) await holdPass(member.account, key);
+  if (await moveOn(key)) await confirmMember();
 }

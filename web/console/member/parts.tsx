@@ -2,15 +2,22 @@
 
 import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
-import { type Address, memberAddress, messageOf, Refused, Treasury } from "../../client/index.ts";
+import {
+  type Address,
+  memberAddress,
+  messageOf,
+  Refused,
+  type SigningKey,
+  Treasury,
+} from "../../client/index.ts";
 import { COOPERATIVE } from "../format.ts";
 import { dropPasses, holdPass, useMayRead } from "../gateway.ts";
 import { confirmed, node, SETTLED, useLoad } from "../node.ts";
 import { Card, Notice, Reason } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { routes } from "../routes.ts";
-import { madeFor, signIn, signOut, useMembership } from "./membership.ts";
-import { type Membership, recognise, unlock } from "./passkey.ts";
+import { confirmMember, madeFor, signIn, signOut, useMembership } from "./membership.ts";
+import { type Membership, PointKey, recognise, selfSigner, selfSigning } from "./passkey.ts";
 
 /** A button for work that takes a while and may fail. It takes no press while it is at work. */
 export function Act(props: {
@@ -84,7 +91,7 @@ export async function idOf(treasury: Address, account: Address): Promise<string 
   return (await found?.member({ Address: account }))?.id ?? null;
 }
 
-async function signInWithPasskey(): Promise<void> {
+export async function signInWithPasskey(): Promise<void> {
   const { number, treasury, keys, passkey } = await recognise();
   const register = COOPERATIVE
     ? COOPERATIVE.fund === treasury && COOPERATIVE.register
@@ -99,16 +106,26 @@ async function signInWithPasskey(): Promise<void> {
     passkey,
     isLocal: false,
   }));
-  // A gateway answers only the one of them that is the account's.
-  for (const key of keys) await holdPass(account, key);
-  const held = await confirmed.accountKeys(account).then(
-    (found) => found.keys,
-    (error): Address[] => {
-      if (error instanceof Refused && error.code === "denied") return [];
-      throw error;
-    },
-  );
-  const membership = [...made, ...derived].find(({ key }) => held.includes(key));
+  const points = keys.flatMap((key) => (key instanceof PointKey ? [key.successor] : []));
+  const own = points.map((point) => selfSigning({ account, treasury, passkey }, point));
+  const find = async (signers: SigningKey[]) => {
+    dropPasses();
+    // A gateway answers only the one of them that is the account's.
+    for (const key of signers) await holdPass(account, key);
+    const held = await confirmed.accountKeys(account).then(
+      (found) => found.keys,
+      (error): Address[] => {
+        if (error instanceof Refused && error.code === "denied") return [];
+        throw error;
+      },
+    );
+    // A derived key comes first, so that a move which was cut short is finished.
+    return [...derived, ...made, ...own].find(({ key }) => held.includes(key));
+  };
+  // A pass by the passkey itself takes a second prompt.
+  const mayAskAgain = COOPERATIVE && points.length > 0;
+  const membership =
+    (await find(keys)) ?? (mayAskAgain ? await find([selfSigner(passkey, points)]) : null);
   if (!membership) {
     dropPasses();
     throw new Error(
@@ -116,6 +133,8 @@ async function signInWithPasskey(): Promise<void> {
     );
   }
   signIn(membership);
+  const key = keys.find(({ address }) => address === membership.key);
+  if (key) await confirmMember(key);
 }
 
 /** Shows its children to a member, and the way in to anyone else. */
@@ -133,7 +152,7 @@ export function SignIn() {
           ? "Only you may see your account, so confirm that it is you. That lasts a quarter of an hour."
           : "If you have set up your account, use your passkey. Otherwise open the link that the cooperative sent you."}
       </p>
-      <Act primary work={() => (member ? unlock(member) : signInWithPasskey())}>
+      <Act primary work={() => (member ? confirmMember() : signInWithPasskey())}>
         Sign in with your passkey
       </Act>
       {member ? (

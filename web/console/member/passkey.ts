@@ -1,10 +1,10 @@
 // A member's key, behind a passkey.
 //
-// The key follows from the passkey, so the browser stores nothing secret, loses nothing with its data,
-// and the key follows the passkey to the member's other devices. Where the passkey has WebAuthn's PRF
-// extension, that yields the key's seed. Otherwise the seed is the hash of its user handle and its own
-// *public* key, which no server is ever given, and which each of its signatures gives back to the page.
-// journal/keys-from-passkeys.md compares the two.
+// The browser stores nothing secret, loses nothing with its data, and the key follows the passkey to the
+// member's other devices. Where the passkey has WebAuthn's PRF extension, that yields the key's seed.
+// Otherwise the passkey signs for itself. A chain before rules 6 cannot check that, so there the seed is the
+// hash of its user handle and its own *public* key, which each of its signatures gives back to the page.
+// journal/keys-from-passkeys.md compares the three.
 //
 // Release 0.4.0 kept a *local* key in the browser instead. Those still sign, and no more are made.
 
@@ -16,9 +16,12 @@ import {
   addressOf,
   type Hex,
   Key,
+  passkeyAddress,
+  passkeyOf,
   type SigningKey,
 } from "../../client/index.ts";
 import { holdPass } from "../gateway.ts";
+import { confirmed } from "../node.ts";
 
 /** Every key that a passkey has yielded depends on this text, so it never changes. */
 const PRF = { eval: { first: copy(utf8ToBytes("marrowgate member key 1")) } };
@@ -37,13 +40,22 @@ export interface Membership {
   passkey: Hex | null;
   /** Whether the key is in this browser alone, and not derived from the passkey. */
   isLocal: boolean;
+  /** The passkey's public key, if it signs for itself. */
+  signsAs?: Hex;
+}
+
+export const hasSelfSigning = async () => (await confirmed.chain()).rules >= 6;
+
+/** The membership in which a passkey signs for itself. */
+export function selfSigning(of: Omit<Membership, "key" | "isLocal">, signsAs: Hex): Membership {
+  return { ...of, key: passkeyAddress(signsAs), isLocal: false, signsAs };
 }
 
 function copy(bytes: Uint8Array): Uint8Array<ArrayBuffer> {
   return Uint8Array.from(bytes);
 }
 
-/** No server checks the passkey's signature, so its challenge need only be well-formed. */
+/** For a signature that no server checks. */
 const challenge = () => crypto.getRandomValues(new Uint8Array(32));
 
 function derivedKey(credential: PublicKeyCredential): Key | null {
@@ -54,8 +66,16 @@ function derivedKey(credential: PublicKeyCredential): Key | null {
 /** An uncompressed point of P-256, alone and as a browser gives it. */
 const POINT_BYTES = { bare: 65, encoded: 91 };
 
-const pointKey = (handle: Uint8Array, point: Uint8Array) =>
-  new Key(sha256(concatBytes(HANDLE_DOMAIN, handle, point)));
+/** A key that follows from a passkey's public key. */
+export class PointKey extends Key {
+  /** The same passkey, as one that signs for itself. */
+  readonly successor: Hex;
+
+  constructor(handle: Uint8Array, point: Uint8Array) {
+    super(sha256(concatBytes(HANDLE_DOMAIN, handle, point)));
+    this.successor = passkeyOf(point);
+  }
+}
 
 function handleOf({ response }: PublicKeyCredential): Uint8Array {
   return new Uint8Array((response as AuthenticatorAssertionResponse).userHandle ?? []);
@@ -64,7 +84,7 @@ function handleOf({ response }: PublicKeyCredential): Uint8Array {
 /** Of both kinds, since a passkey may have PRF on one device and lack it on the one that made it. */
 async function keysOf(used: PublicKeyCredential): Promise<Key[]> {
   const points = (await import("./decoder.js")).pointsOf(used);
-  return [derivedKey(used), ...points.map((point) => pointKey(handleOf(used), point))].filter(
+  return [derivedKey(used), ...points.map((point) => new PointKey(handleOf(used), point))].filter(
     (key) => key !== null,
   );
 }
@@ -86,12 +106,33 @@ function inWords({ name, message }: DOMException): string {
   return `the browser could not use a passkey, so nothing was done (${message})`;
 }
 
-/** Asks for one passkey, or for any of this site's. */
-function confirm(id: Hex | null): Promise<PublicKeyCredential> {
+/** Asks for one passkey, or for any of this site's. It signs `message`, or else gives its PRF. */
+function confirm(id: Hex | null, message?: Uint8Array): Promise<PublicKeyCredential> {
   const allowCredentials = id ? [{ type: "public-key" as const, id: copy(hexToBytes(id)) }] : [];
   const wish = { allowCredentials, userVerification: "required" as const };
-  const publicKey = { ...wish, challenge: challenge(), extensions: { prf: PRF } };
+  const publicKey = message
+    ? { ...wish, challenge: copy(message) }
+    : { ...wish, challenge: challenge(), extensions: { prf: PRF } };
   return prompt(navigator.credentials.get({ publicKey }));
+}
+
+/** Asks the member for each signature. The first settles which of `candidates` it is, and so its address. */
+export function selfSigner(id: Hex | null, candidates: Hex[]): SigningKey {
+  const sign = async (message: Uint8Array) => {
+    const [used, decoder] = await Promise.all([confirm(id, message), import("./decoder.js")]);
+    const passkey = decoder
+      .pointsOf(used)
+      .map(passkeyOf)
+      .find((it) => candidates.includes(it));
+    if (!passkey) throw new Error("that passkey is not this account's, so nothing was done");
+    signer.address = passkeyAddress(passkey);
+    const { authenticatorData, clientDataJSON } = used.response as AuthenticatorAssertionResponse;
+    const hex = (buffer: ArrayBuffer) => bytesToHex(new Uint8Array(buffer));
+    const data = { authenticator_data: hex(authenticatorData), client_data: hex(clientDataJSON) };
+    return { signature: bytesToHex(decoder.signatureOf(used)), assertion: { passkey, ...data } };
+  };
+  const signer = { address: passkeyAddress(candidates[0] ?? ""), isPasskey: true, sign };
+  return signer;
 }
 
 function localKey(address: Address): Promise<CryptoKey | undefined> {
@@ -145,10 +186,11 @@ export async function enrol(
   // Some authenticators give the seed only when the passkey is used.
   const mayDerive = made.getClientExtensionResults().prf?.enabled;
   const key = derivedKey(made) ?? (mayDerive ? derivedKey(await confirm(passkey)) : null);
-  const own = key ?? pointKey(id, pointOf(made));
+  const signsAs = !key && (await hasSelfSigning()) ? passkeyOf(pointOf(made)) : undefined;
+  const own = signsAs ? selfSigner(passkey, [signsAs]) : (key ?? new PointKey(id, pointOf(made)));
   // The key must be noted whatever happens, and its owner can sign in again.
   await holdPass(account, own).catch(() => {});
-  return { account, treasury, key: own.address, passkey, isLocal: false };
+  return { account, treasury, key: own.address, passkey, isLocal: false, signsAs };
 }
 
 function pointOf(made: PublicKeyCredential): Uint8Array {
@@ -175,15 +217,10 @@ export async function recognise() {
   };
 }
 
-/** Asks the member to confirm, and gives their key for one signature. */
+/** The member's key, for one signature. They confirm now, or else when it signs. */
 export async function unlock(membership: Membership): Promise<SigningKey> {
-  const key = await confirmedKey(membership);
-  // The signature that it was asked for is worth trying even if the gateway is silent just now.
-  await holdPass(membership.account, key).catch(() => {});
-  return key;
-}
-
-async function confirmedKey({ key: address, passkey, isLocal }: Membership): Promise<SigningKey> {
+  const { key: address, passkey, isLocal, signsAs } = membership;
+  if (signsAs) return selfSigner(passkey, [signsAs]);
   const used = passkey ? await confirm(passkey) : null;
   if (!isLocal) {
     const keyIn = async (it: PublicKeyCredential) => {

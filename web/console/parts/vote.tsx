@@ -21,6 +21,7 @@ import {
 } from "../../client/index.ts";
 import { useKey } from "../device.ts";
 import { count, READERS, share } from "../format.ts";
+import { signsByPasskey } from "../member/membership.ts";
 import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, isOver, signAndSend, useAttempts } from "../sent.ts";
 import { AccountLink, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
@@ -193,10 +194,10 @@ function Cast(props: CastProps) {
     SLOW,
   );
   const limit = maxPrice(terms);
-  const fee = quote.value && maxFee(quote.value.action, highestUnitPrice(terms), isMember, !!limit);
+  const form = [isMember, !!limit, signsByPasskey(voter)] as const;
+  const fee = quote.value && maxFee(quote.value.action, highestUnitPrice(terms), ...form);
   // A rise that has yet to come must keep nobody from voting.
-  const due =
-    quote.value && BigInt(maxFee(quote.value.action, terms.params.unit_price, isMember, !!limit));
+  const due = quote.value && BigInt(maxFee(quote.value.action, terms.params.unit_price, ...form));
   const isSponsored = quote.value && fee && BigInt(quote.value.sponsorship) >= BigInt(fee);
   const affordable =
     quote.value &&

@@ -261,7 +261,7 @@ fn of_members(chain: ChainId) -> Vec<(&'static str, Transaction, bool)> {
     let memo = Action::transfer(other, Amount(5), Some("März".into()));
     let basis = Some(Basis { turn: 1, term: (1 << 53) - 1, version: u32::MAX });
     let stop = Action::Stop { contract: guardian, computation: marrowgate_types::TxId([8; 32]) };
-    let conditions = Conditions { basis, max_price: Some(u64::MAX) };
+    let conditions = Conditions { basis, max_price: Some(u64::MAX), by_passkey: false };
     let order = Body { conditions, ..sign(Some(Timestamp(9)), stop).body().clone() };
     let mut cases = vec![
         ("an order with a basis and a greatest price", order.sign(&key(0)).unwrap(), true),

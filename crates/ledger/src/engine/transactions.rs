@@ -229,7 +229,7 @@ impl Block {
     }
 
     fn pays_win_or_lose(&self, transaction: &Transaction) -> bool {
-        transaction.size_bytes() > FREE_LOSER_BYTES && self.world.rulebook.charges_large_losers
+        transaction.plain_bytes() > FREE_LOSER_BYTES && self.world.rulebook.charges_large_losers
     }
 
     /// A large loser of a nonce fails and pays for its size. A small one is ignored, and so is any copy.

@@ -1,5 +1,6 @@
 //! Members' accounts: claims, keys, sponsors and a board's orders.
 
+mod passkeys;
 mod thieves;
 
 use std::collections::BTreeSet;

@@ -95,7 +95,7 @@ impl Money {
     pub(super) fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {
         let height = block.block.height;
         let bodies: BTreeMap<_, _> = block.transactions().map(|it| (it.id(), it.body())).collect();
-        let large = block.transactions().filter(|it| it.size_bytes() > FREE_LOSER_BYTES);
+        let large = block.transactions().filter(|it| it.plain_bytes() > FREE_LOSER_BYTES);
         let large: BTreeMap<_, _> = large.map(|it| (it.id(), it.size_units())).collect();
         let mut paid = false;
         if block.block.handover.as_ref().is_some_and(|it| it.restart().is_some()) {

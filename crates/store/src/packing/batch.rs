@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind::InvalidData};
 
 use marrowgate_types::{
     Action, Address, Amount, Batch, BatchKind, Body, Call, ChainId, Conditions, Nonce, ProducerId,
-    Signature, Timestamp, Transaction, Transactions, Units,
+    Signature, Timestamp, Transaction, Transactions, Units, Witness,
 };
 
 use super::{Reader, Writer};
@@ -18,8 +18,7 @@ const KEY: u8 = 16;
 /// No node takes a transaction with these before rules 6, so none reaches a release that lacks them.
 const BASIS: u8 = 32;
 const MAX_PRICE: u8 = 64;
-/// The other bits are refused.
-const KNOWN_FLAGS: u8 = TRANSFER | EXPIRES | OTHER_CHAIN | CALL | KEY | BASIS | MAX_PRICE;
+const BY_PASSKEY: u8 = 128;
 
 /// What a transfer takes beside its addresses, with some to spare.
 const TRANSFER_BYTES: usize = 84;
@@ -37,7 +36,7 @@ pub(crate) fn pack_batch(ours: ChainId, batch: &Batch, out: &mut Vec<u8>) {
 
 fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transaction) {
     let Body { chain, sender, nonce, expires, key, conditions, action } = transaction.body();
-    let Conditions { basis, max_price } = conditions;
+    let Conditions { basis, max_price, by_passkey } = conditions;
     let flag = |bit, is_set| if is_set { bit } else { 0 };
     section.bytes.push(
         flag(TRANSFER, matches!(action, Action::Transfer { .. }))
@@ -46,6 +45,7 @@ fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transact
             | flag(KEY, key.is_some())
             | flag(BASIS, basis.is_some())
             | flag(MAX_PRICE, max_price.is_some())
+            | flag(BY_PASSKEY, *by_passkey)
             | flag(OTHER_CHAIN, *chain != ours),
     );
     if *chain != ours {
@@ -70,7 +70,9 @@ fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transact
         }
         _ => section.sparse(action),
     }
-    section.bytes.extend_from_slice(&transaction.claim().signature.0);
+    let Witness { signature, assertion } = transaction.witness();
+    section.bytes.extend_from_slice(&signature.0);
+    assertion.iter().for_each(|it| section.plain(it));
 }
 
 /// Takes a batch's section off `bytes`.
@@ -99,10 +101,12 @@ fn read_batch(
     let count: usize = section.number()?;
     let mut transactions = Transactions::with_capacity(count.min(most));
     for _ in 0..count {
-        let flags = Some(section.plain()?).filter(|&it| it & !KNOWN_FLAGS == 0 && is_allowed(it));
+        let flags = Some(section.plain()?).filter(|&it| is_allowed(it));
         let body = read_body(&mut section, ours, flags.ok_or(InvalidData)?)?;
+        let signature = section.plain()?;
+        let assertion = body.conditions.by_passkey.then(|| section.plain()).transpose()?;
         transactions
-            .push(body, section.plain()?)
+            .push(body, Witness { signature, assertion })
             .map_err(|error| io::Error::new(InvalidData, error))?;
     }
     Ok((author, kind, transactions.finish()))
@@ -126,7 +130,7 @@ fn read_body(section: &mut Reader<'_>, ours: ChainId, flags: u8) -> io::Result<B
         nonce,
         expires,
         key,
-        conditions: Conditions { basis, max_price },
+        conditions: Conditions { basis, max_price, by_passkey: flags & BY_PASSKEY != 0 },
         action,
     })
 }
@@ -144,23 +148,24 @@ fn read_call(contract: Address, section: &mut Reader<'_>) -> io::Result<Call> {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_types::Basis;
+    use marrowgate_types::{Basis, SoftPasskey};
 
     use super::*;
     use crate::packing::samples::{CHAIN, transaction};
 
     #[test]
-    fn a_basis_and_a_greatest_price_come_back_exactly() {
+    fn a_basis_a_greatest_price_and_an_assertion_come_back_exactly() {
         let plain = transaction(0, 0, Action::Cancel { nonce: Nonce(1) });
         let bases = [None, Some(Basis { turn: 1, term: u64::MAX, version: 2 })];
         let all = bases.into_iter().flat_map(|basis| {
             [None, Some(u64::MAX)].map(|max_price| {
-                let conditions = Conditions { basis, max_price };
+                let conditions = Conditions { basis, max_price, by_passkey: false };
                 Transaction::new(Body { conditions, ..plain.body().clone() }, Signature::ZERO)
                     .unwrap()
             })
         });
-        let all = Vec::from_iter(all);
+        let by_passkey = plain.body().clone().sign_by_passkey(&SoftPasskey::from_seed(1));
+        let all = Vec::from_iter(by_passkey.into_iter().chain(all));
         let mut bytes = Vec::new();
         pack_batch(CHAIN, &Batch::new(ProducerId(0), BatchKind::Ordinary, all.clone()), &mut bytes);
         assert_eq!(unpack_batch(CHAIN, &mut &bytes[..]).unwrap().2, all);

@@ -1,11 +1,12 @@
 //! Ed25519 signatures under the ZIP-215 rules, which make single and batched checks agree.
-//! One rule is added: a key of small order signs nothing.
+//! One rule is added: a key of small order signs nothing. A [passkey] signs on another curve.
 //!
 //! What is signed is always a namespace behind its one-byte length, then a 32-byte digest. The
 //! namespace keeps a signature made for one purpose from serving another.
 
 mod backend;
 mod equation;
+pub(crate) mod passkey;
 
 use std::fmt;
 
@@ -99,11 +100,19 @@ pub struct Claim {
 impl Claim {
     /// Whether the signature is valid.
     pub fn holds(&self) -> bool {
-        !is_anyones(self.signer) && Backend::fastest().holds(self)
+        match passkey::point_of(self) {
+            Some(point) => passkey::holds(point, self),
+            None => !is_anyones(self.signer) && Backend::fastest().holds(self),
+        }
     }
 
     /// Whether every signature is valid. This is several times faster than checking each.
     pub fn all_hold(claims: &[Claim]) -> bool {
+        let is_passkeys = |claim: &Claim| passkey::point_of(claim).is_some();
+        if claims.iter().any(is_passkeys) {
+            let (singly, batch): (Vec<_>, Vec<_>) = claims.iter().copied().partition(is_passkeys);
+            return Self::all_hold(&batch) && singly.iter().all(Self::holds);
+        }
         !claims.iter().any(|claim| is_anyones(claim.signer)) && Backend::fastest().all_hold(claims)
     }
 }

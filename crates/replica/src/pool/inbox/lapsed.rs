@@ -56,7 +56,7 @@ impl Lapsed {
 fn units_if_lapsed(transaction: &Transaction, state: &State) -> Result<Option<Units>, Halt> {
     let (body, size) = (transaction.body(), transaction.size_units());
     if state.nonce_used(body.sender, body.nonce)? {
-        let is_free = transaction.size_bytes() <= FREE_LOSER_BYTES;
+        let is_free = transaction.plain_bytes() <= FREE_LOSER_BYTES;
         return Ok(Some(if is_free { Units::ZERO } else { size }));
     }
     Ok(body.expires.filter(|&at| at < state.time()).map(|_| size + NONCE_WORD_UNITS))
