@@ -93,3 +93,11 @@ The 20,000 such seeds below 100,000 pruned 347,832 times and found nothing.
 
 The halt checker also excused every I/O error as an injected one, a read past a file's end included. It now excuses only the two
 kinds that the simulated disk injects, and no seed had relied on more.
+
+## A seed that lost one disk too many
+
+Seed 1398 once ended with three of four producers on restored disks, and no blocks. The nodes were right to wait: a run may cost only two of four their disks, until one of those has voted again.
+A lone producer's votes reach no wire, so the checker also took it as a vote when a node was the first to publish a block that it had led.
+Producer 2 had led round 10, lost its disk, fetched that block back and published it first, while still recovering. That freed a third disk.
+The sign now counts only if the block's certificate has a single vote. With that one change the same run is refused its third disk at the same millisecond, and passes.
+Later changes had shifted the schedule, and none of seeds 0 to 1,499 met the case any more, so it was traced on the commit that had shown it.

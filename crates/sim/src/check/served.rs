@@ -81,8 +81,9 @@ impl Audit {
                     "node {at} published block {} out of order",
                     block.block.height
                 );
-                // A lone producer's votes reach no wire.
-                node.has_voted |= block.block.producer.index() == at
+                // A lone producer's votes reach no wire. Any other may have fetched a block of its lost disk.
+                node.has_voted |= block.certificate.as_ref().is_some_and(|it| it.vote_count() == 1)
+                    && block.block.producer.index() == at
                     && self.chain.get(block.reference.hash).is_none();
                 self.chain.confirm(block, node.timeline, may_fork)?;
             }
