@@ -11,13 +11,12 @@ import { checkRecipient } from "./recipient.ts";
 import { refusalOf } from "./refusal.ts";
 import { transactionId } from "./transaction.ts";
 import { pause, type Request, type Transport } from "./transport.ts";
+import { lookGap } from "./turns.ts";
 
 /** A call that waits or runs has blocks ahead of it, and many others may wait with it. */
 const LOOK_MS = { pending: 200, held: 1_000 };
 /** Looks at one that stays pending grow rarer: they are this share of its wait apart. */
 const LOOK_SHARE = 1 / 16;
-/** How long a node may hold a look at a pending transaction. That covers a slot and its votes. */
-const HOLD_MS = 3_000;
 /** A browser opens six connections to a node, so further waits on a page do not have theirs held. */
 const holds = { free: "document" in globalThis ? 3 : Number.POSITIVE_INFINITY };
 /**
@@ -61,12 +60,16 @@ function hasEnded({ status, final }: TransactionInfo, level: Level): boolean {
   return (status === "succeeded" || status === "failed") && (final || level === "confirmed");
 }
 
-/** Makes a request that the node holds for up to `holdMs`, if the page has a connection to spare. */
-async function holding<T>(until: Level, holdMs: number, ask: (request: Request) => Promise<T>) {
+/** Makes a request that the node holds, if the page has a connection to spare. */
+async function holding<T>(
+  until: Level,
+  hold: Request["hold"],
+  ask: (request: Request) => Promise<T>,
+) {
   if (holds.free === 0) return await ask({ query: LATEST });
   holds.free -= 1;
   try {
-    return await ask({ query: { ...LATEST, until, hold_ms: holdMs }, holdMs });
+    return await ask({ query: { ...LATEST, until }, hold });
   } finally {
     holds.free += 1;
   }
@@ -94,6 +97,7 @@ export class Delivery {
   /** Submits in a request that the node holds, and usually answers with the last status. */
   async send(transaction: Transaction, options: WaitOptions): Promise<TransactionInfo> {
     const [id, { level = "final", signal, onProgress }] = [transactionId(transaction), options];
+    const began = performance.now();
     const info = await this.#deliver(id, transaction, signal, level);
     if (info?.final) this.#settle(info);
     if (info && hasEnded(info, level)) return info;
@@ -102,7 +106,7 @@ export class Delivery {
     } catch (error) {
       throw new OutcomeUnknown(id, error);
     }
-    return this.watch(id, options, transaction);
+    return this.watch(id, options, transaction, began);
   }
 
   async #deliver(id: Hex, transaction: Transaction, signal?: AbortSignal, until?: Level) {
@@ -142,12 +146,16 @@ export class Delivery {
    * Follows `id`, and sends it again whenever the node that answers does not know it. That takes its
    * signed bytes: `sent`, or those that a node has acknowledged to this client.
    */
-  async watch(id: Hex, options: WaitOptions, sent?: Transaction): Promise<TransactionInfo> {
+  async watch(
+    id: Hex,
+    options: WaitOptions,
+    sent?: Transaction,
+    began = performance.now(),
+  ): Promise<TransactionInfo> {
     const resend = sent ?? this.#abroad.get(id)?.acknowledged;
     const { level = "final", signal, onProgress } = options;
     const path = transactionPath(id);
-    const began = performance.now();
-    let [lastKnown, misses] = [began, 0];
+    let [lastKnown, misses] = [performance.now(), 0];
     let info: TransactionInfo | null = null;
     for (;;) {
       const asked = performance.now();
@@ -155,9 +163,10 @@ export class Delivery {
       const grown = Math.min((asked - began) * LOOK_SHARE, LOOK_MS.held);
       const gapMs = Math.max(LOOK_MS[isOpen ? "held" : "pending"], grown);
       // Progress must show, and nothing is known yet of what another client has sent.
-      const holdMs = isOpen || !(info || resend) ? Math.ceil(gapMs) : HOLD_MS;
+      const mayBeOpen = isOpen || !(info || resend);
+      const hold = mayBeOpen ? Math.ceil(gapMs) : { since: began };
       try {
-        info = await this.#look(path, level, holdMs, signal);
+        info = await this.#look(path, level, hold, signal);
         if (info?.final) this.#settle(info);
         if (info && hasEnded(info, level)) return info;
         if (info) onProgress?.(info);
@@ -171,7 +180,9 @@ export class Delivery {
       else misses = Math.min(misses + 1, MAX_COPIES);
       for (let copy = 0; !info && resend && copy < misses; copy++)
         await this.#resend(id, resend, lastKnown, signal);
-      await pause(Math.max(0, asked + gapMs - performance.now()), signal).catch((error) =>
+      const isPending = info?.status === "pending";
+      const next = asked + Math.max(gapMs, isPending ? lookGap(asked - began) : 0);
+      await pause(Math.max(0, next - performance.now()), signal).catch((error) =>
         Promise.reject(new OutcomeUnknown(id, error)),
       );
     }
@@ -223,8 +234,8 @@ export class Delivery {
   }
 
   /** The status, as soon as a block of the level `until` changes it, or else after `holdMs`. */
-  #look(path: string, until: Level, holdMs: number, signal?: AbortSignal) {
-    return holding(until, holdMs, (request) =>
+  #look(path: string, until: Level, hold: Request["hold"], signal?: AbortSignal) {
+    return holding(until, hold, (request) =>
       unlessNotFound(this.#http.request<TransactionInfo>(path, { ...request, signal })),
     );
   }
@@ -267,7 +278,7 @@ export class Delivery {
     type Reply = TransactionInfo | { transactions?: { id?: Hex }[] };
     const ask = (held: Request) =>
       this.#http.request<Reply>("/v1/transactions", { ...request, ...held, body });
-    const reply = await (until ? holding(until, HOLD_MS, ask) : ask({}));
+    const reply = await (until ? holding(until, { since: performance.now() }, ask) : ask({}));
     const [info, told] = "status" in reply ? [reply, reply] : [null, reply.transactions?.[0]];
     if (told?.id !== id) throw new Unreachable("the reply is not a node's");
     return info;

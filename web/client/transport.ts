@@ -2,22 +2,26 @@
 //
 // Every request of the API may be repeated. So each node is asked again and again until the
 // patience runs out, and as soon as one fails or falls silent the next is asked as well. A node
-// that is merely slow loses nothing by that: the first answer counts.
+// that is merely slow loses nothing by that: the first answer counts. Payments come in crowds, so
+// they follow the sparing rule of turns.ts.
 
 import { type Endpoint, ProxyReply, type Question } from "./endpoint.ts";
 import { BadValue, messageOf, OtherChain, Refused, Unreachable } from "./errors.ts";
 import type { Nodes } from "./nodes.ts";
 import { refusalOf } from "./refusal.ts";
+import { holdAfter, inTurn, type Turn } from "./turns.ts";
 
-const RETRY_MS = { first: 100, most: 2_000 };
+const RETRY_MS = { first: 100, most: 2_000, mostIfBusy: 20_000 };
 /** While a request is out, its node's health is checked this often. */
 const CHECK_MS = 250;
 /** A healthy node that has not answered by now has the next one asked as well. */
 const OVERDUE_MS = 2_000;
 /** For how long a node may send nothing. The longer time outlasts the longest simulation. */
-const SILENCE_MS = { quick: 10_000, slow: 60_000 };
+const SILENCE_MS = { quick: 10_000, slow: 60_000, afterHold: 7_000 };
 /** The thinnest uplink that is allowed for. */
 const BYTES_PER_MS = 10;
+/** A larger request may be late only because it is slow to send. */
+const LIGHT_BYTES = 16 << 10;
 
 export function pause(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve, reject) => {
@@ -41,8 +45,8 @@ export interface Request {
   signal?: AbortSignal;
   /** It runs a contract, which may take long. */
   slow?: boolean;
-  /** For how long the node may hold it. */
-  holdMs?: number;
+  /** For how long the node may hold it: a time, or the longer the longer its transaction has been pending. */
+  hold?: number | { since: number };
   /** Its route takes no demands, because its answer cannot be out of date. */
   timeless?: boolean;
   /** Counts the attempts that a node may have acted on without saying so. */
@@ -96,7 +100,35 @@ interface Flight extends Omit<Request, "body"> {
   body: string | undefined;
   /** Also ends when any node has answered. */
   signal: AbortSignal;
+  began: number;
   deadline: number;
+}
+
+/** Pauses before try number `tries + 1`, or throws `error` if there is to be none. */
+async function backOff(error: unknown, tries: number, { began, deadline, signal }: Flight) {
+  const now = performance.now();
+  const told = error instanceof Refused || error instanceof ProxyReply;
+  // Each try costs a busy node time, so the load of those who wait for one must not add up.
+  const isBusy = error instanceof Refused && error.code === "busy";
+  const most = Math.max(
+    RETRY_MS.most,
+    isBusy ? Math.min((now - began) / 4, RETRY_MS.mostIfBusy) : 0,
+  );
+  const usual = Math.min(RETRY_MS.first * 1.5 ** (tries - 1), most);
+  // Clients that were turned away together should not come back together.
+  const wait = Math.max((told && error.retryAfterMs) || 0, usual) * (1 + Math.random() / 4);
+  if (remedy(error) !== "again" || now + wait > deadline) throw error;
+  await pause(wait, signal);
+}
+
+function holdOf({ hold }: Flight): number | undefined {
+  return typeof hold === "object" ? holdAfter(performance.now() - hold.since) : hold;
+}
+
+/** Whether the node that gave this error is as good as any. */
+function settles(error: unknown): boolean {
+  const isBusy = error instanceof Refused && error.code === "busy";
+  return isBusy || remedy(error) === "none";
 }
 
 export class Transport {
@@ -113,11 +145,44 @@ export class Transport {
   async request<T>(path: string, request: Request = {}): Promise<T> {
     const [body, over] = [request.body && encode(request.body), new AbortController()];
     const signal = AbortSignal.any([over.signal, ...(request.signal ? [request.signal] : [])]);
-    const deadline = performance.now() + this.policy.patienceMs;
+    const began = performance.now();
+    const deadline = began + this.policy.patienceMs;
+    const flight = { ...request, path, body, signal, began, deadline };
+    const [{ hold }, isLight] = [request, (body?.length ?? 0) <= LIGHT_BYTES];
     try {
-      return await this.#race<T>({ ...request, path, body, signal, deadline });
+      return await (typeof hold === "object" && isLight && this.nodes.order.length > 1
+        ? this.#inTurn<T>(flight, hold.since)
+        : this.#race<T>(flight));
     } finally {
       over.abort();
+    }
+  }
+
+  async #inTurn<T>(flight: Flight, since: number): Promise<T> {
+    const failures = new Map<Endpoint, unknown>();
+    for (let tries = 1; ; tries++) {
+      const [own, ...others] = this.nodes.order as [Endpoint, ...Endpoint[]];
+      const waitedMs = performance.now() - since;
+      const holdMs = holdAfter(waitedMs);
+      const ask = ({ node, ifBehind, signal }: Turn<Endpoint>) => {
+        const query = { ...flight.query, if_behind: ifBehind };
+        const copy = { ...flight, query, signal: AbortSignal.any([flight.signal, signal]) };
+        return this.#ask<T>(node, copy, holdMs).catch((error) => {
+          if (!copy.signal.aborted) failures.set(node, error);
+          throw error;
+        });
+      };
+      const reply = await inTurn([own, others], { waitedMs, holdMs }, ask, settles);
+      flight.signal.throwIfAborted();
+      if (reply.node !== own && this.nodes.order[0] === own) this.nodes.prefer(reply.node);
+      if ("value" in reply) return reply.value;
+      if (remedy(reply.error) === "none") throw reply.error;
+      const mayPass = [...failures.values()].find((error) => remedy(error) === "again");
+      const error = remedy(reply.error) === "again" ? reply.error : (mayPass ?? reply.error);
+      await backOff(error, tries, flight).catch(() => {
+        flight.signal.throwIfAborted();
+        throw giveUp(failures);
+      });
     }
   }
 
@@ -152,7 +217,8 @@ export class Transport {
   }
 
   /** Returns when `node` seems unable to answer. */
-  async #supervise(node: Endpoint, { signal, slow, holdMs = 0 }: Flight): Promise<void> {
+  async #supervise(node: Endpoint, flight: Flight): Promise<void> {
+    const [{ signal, slow }, holdMs] = [flight, holdOf(flight) ?? 0];
     const overdue = slow ? Number.POSITIVE_INFINITY : performance.now() + OVERDUE_MS + holdMs;
     do await pause(CHECK_MS, signal);
     while (performance.now() < overdue && (await this.nodes.check(node)) !== null);
@@ -160,25 +226,30 @@ export class Transport {
   }
 
   async #persist<T>(node: Endpoint, flight: Flight, onFailure: () => void): Promise<T> {
-    const { path, body, signal, deadline, doubts = { count: 0 } } = flight;
-    const silenceMs =
-      SILENCE_MS[flight.slow ? "slow" : "quick"] + (body?.length ?? 0) / BYTES_PER_MS;
-    for (let backOff = RETRY_MS.first; ; backOff = Math.min(1.5 * backOff, RETRY_MS.most)) {
-      const demands = flight.timeless ? {} : this.nodes.demands(this.policy.allowStale);
-      const query = { ...demands, ...flight.query };
-      const onStanding: Question["onStanding"] = (standing) => this.nodes.hear(node, standing);
-      doubts.count += 1;
+    for (let tries = 1; ; tries++) {
       try {
-        return await node.ask<T>({ path, query, body, signal, silenceMs, onStanding });
+        return await this.#ask<T>(node, flight, holdOf(flight));
       } catch (error) {
-        if (refusalOf(error) !== "in doubt") doubts.count -= 1;
         if (remedy(error) !== "none") onFailure();
-        const told = error instanceof Refused || error instanceof ProxyReply;
-        // Clients that were turned away together should not come back together.
-        const wait = Math.max((told && error.retryAfterMs) || 0, backOff) * (1 + Math.random() / 4);
-        if (remedy(error) !== "again" || performance.now() + wait > deadline) throw error;
-        await pause(wait, signal);
+        await backOff(error, tries, flight);
       }
+    }
+  }
+
+  async #ask<T>(node: Endpoint, flight: Flight, holdMs?: number): Promise<T> {
+    const { path, body, signal, doubts = { count: 0 } } = flight;
+    const usual = SILENCE_MS[flight.slow ? "slow" : "quick"];
+    const silenceMs =
+      Math.max(usual, (holdMs ?? 0) + SILENCE_MS.afterHold) + (body?.length ?? 0) / BYTES_PER_MS;
+    const demands = flight.timeless ? {} : this.nodes.demands(this.policy.allowStale);
+    const query = { ...demands, ...flight.query, hold_ms: holdMs };
+    const onStanding: Question["onStanding"] = (standing) => this.nodes.hear(node, standing);
+    doubts.count += 1;
+    try {
+      return await node.ask<T>({ path, query, body, signal, silenceMs, onStanding });
+    } catch (error) {
+      if (refusalOf(error) !== "in doubt") doubts.count -= 1;
+      throw error;
     }
   }
 }

@@ -24,6 +24,16 @@ pub enum Level {
     Final,
 }
 
+/// What a node that is behind does with a request for a transaction's outcome.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum IfBehind {
+    /// It says `not_ready` at once, since the client has another node to ask.
+    Refuse,
+    /// It keeps the request until it has caught up, or the hold is over.
+    Wait,
+}
+
 /// Text that names no level.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("a level is `confirmed` or `final`")]

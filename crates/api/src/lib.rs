@@ -29,7 +29,7 @@ pub use activity::{Activity, BlockActivity};
 pub use brief::{BriefOutcomes, IdStart};
 pub use chain::{
     BlockInfo, BlockOutcomes, BlockSummary, DoubleVote, DoubleVotes, Event, GenesisInfo, Holdings,
-    Level, RawBlock, Status, UnknownLevel,
+    IfBehind, Level, RawBlock, Status, UnknownLevel,
 };
 pub use changes::{ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
 pub use contract::{

@@ -16,8 +16,12 @@ pub const PAGE_ENTRIES: usize = 1_000;
 pub const ACTIVITY_BLOCKS: usize = 128;
 /// Addresses that one event stream asks for.
 pub const STREAM_ADDRESSES: usize = 64;
-/// The longest that a node holds a request with `until`.
+/// The longest that a request with `until` is held, unless it asks otherwise.
 pub const HOLD_MS: u64 = 5_000;
+/// The most that a request can ask of a node instead. Proxies commonly allow a reply 30 s.
+pub const LONGEST_HOLD_MS: u64 = 25_000;
+/// A sound node's knowledge is rarely a second old, so one with this age is probably cut off.
+pub const SUSPECT_AGE_MS: u64 = 1_250;
 /// The time between the beats of a stream that asks for them.
 pub const BEAT_MS: u64 = 250;
 /// The longest that any other stream stays silent, in seconds.

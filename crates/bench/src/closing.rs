@@ -164,7 +164,7 @@ pub(super) async fn check_nodes(run: &Run, height: Height) {
             found.map(|(&height, _)| height)
         };
         let mut reached = highest();
-        while reached < Some(height) && since.elapsed() < PATIENCE {
+        while reached < Some(height) && since.elapsed() < run.scenario.patience {
             sleep(RETRY_PAUSE).await;
             if std::mem::replace(&mut reached, highest()) < reached {
                 since = Instant::now();

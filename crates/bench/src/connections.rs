@@ -15,6 +15,7 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{ACCEPT, CONTENT_TYPE, HOST};
 use hyper_util::rt::TokioIo;
 use marrowgate_client::Error;
+use marrowgate_client::api::limits::LONGEST_HOLD_MS;
 use marrowgate_client::api::{BINARY, Problem};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -24,7 +25,7 @@ use tokio::time::timeout;
 
 /// As in the Rust client.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+const REPLY_TIMEOUT: Duration = Duration::from_millis(30_000 + LONGEST_HOLD_MS);
 
 const JSON: &str = "application/json";
 
@@ -37,10 +38,13 @@ pub(super) struct Connections {
     /// For each node, with the longest idle first.
     idle: Mutex<Vec<VecDeque<Sender>>>,
     permits: Arc<Semaphore>,
+    /// For each node, so that the members who are stuck at one leave connections for the others.
+    shares: Vec<Arc<Semaphore>>,
 }
 
 impl Connections {
-    pub(super) fn new(urls: &[String], most: usize) -> anyhow::Result<Arc<Self>> {
+    /// No node gets more than `each` of them.
+    pub(super) fn new(urls: &[String], most: usize, each: usize) -> anyhow::Result<Arc<Self>> {
         let host = |url: &String| {
             let host = url.strip_prefix("http://").map(|it| it.trim_end_matches('/'));
             let host = host.filter(|it| it.contains(':') && !it.contains(['/', '@']));
@@ -52,18 +56,21 @@ impl Connections {
             hosts: urls.iter().map(host).collect::<Result<_, _>>()?,
             idle: Mutex::new(urls.iter().map(|_| VecDeque::new()).collect()),
             permits: Arc::new(Semaphore::new(most)),
+            shares: urls.iter().map(|_| Arc::new(Semaphore::new(each))).collect(),
         }))
     }
 
-    /// A connection, unless all are in use.
-    pub(super) fn try_take(self: &Arc<Self>) -> Option<Connection> {
-        let permit = self.permits.clone().try_acquire_owned().ok()?;
-        Some(Connection { pool: self.clone(), open: None, _permit: permit })
+    /// Whether a request to `node` would have to wait for a connection.
+    pub(super) fn is_full(&self, node: usize) -> bool {
+        self.permits.available_permits().min(self.shares[node].available_permits()) == 0
     }
 
-    pub(super) async fn take(self: &Arc<Self>) -> Connection {
-        let permit = self.permits.clone().acquire_owned().await.expect("it is never closed");
-        Connection { pool: self.clone(), open: None, _permit: permit }
+    pub(super) async fn take(self: &Arc<Self>, node: usize) -> Connection {
+        let permit = async |of: &Arc<Semaphore>| {
+            of.clone().acquire_owned().await.expect("it is never closed")
+        };
+        let _permits = [permit(&self.shares[node]).await, permit(&self.permits).await];
+        Connection { pool: self.clone(), node, open: None, _permits }
     }
 
     /// An idle connection to `node`. Otherwise it makes room for a new one.
@@ -86,48 +93,39 @@ impl Connections {
     }
 }
 
-/// One member's connection, to whichever node they asked last. A request that is dropped closes it.
+/// One member's connection to a node. A request that is dropped closes it.
 pub(super) struct Connection {
     pool: Arc<Connections>,
-    open: Option<(usize, Sender)>,
-    _permit: OwnedSemaphorePermit,
+    node: usize,
+    open: Option<Sender>,
+    _permits: [OwnedSemaphorePermit; 2],
 }
 
 impl Connection {
-    /// Asks `node` for a JSON answer.
-    pub(super) async fn get<T: DeserializeOwned>(
-        &mut self,
-        node: usize,
-        route: &str,
-    ) -> Result<T, Error> {
-        let reply = self.exchange(node, Request::get(route), Bytes::new()).await?;
-        serde_json::from_slice(&reply).map_err(|error| self.bad_reply(node, error))
+    /// Asks for a JSON answer.
+    pub(super) async fn get<T: DeserializeOwned>(&mut self, route: &str) -> Result<T, Error> {
+        let reply = self.exchange(Request::get(route), Bytes::new()).await?;
+        serde_json::from_slice(&reply).map_err(|error| self.bad_reply(error))
     }
 
-    /// Posts a binary body to `node`, and gives the JSON of the reply.
-    pub(super) async fn post(
-        &mut self,
-        node: usize,
-        route: &str,
-        body: Bytes,
-    ) -> Result<Bytes, Error> {
-        self.exchange(node, Request::post(route).header(CONTENT_TYPE, BINARY), body).await
+    /// Posts a binary body, and gives the JSON of the reply.
+    pub(super) async fn post(&mut self, route: &str, body: Bytes) -> Result<Bytes, Error> {
+        self.exchange(Request::post(route).header(CONTENT_TYPE, BINARY), body).await
     }
 
-    pub(super) fn bad_reply(&self, node: usize, cause: impl ToString) -> Error {
-        Error::BadReply { url: self.pool.hosts[node].clone(), cause: cause.to_string() }
+    pub(super) fn bad_reply(&self, cause: impl ToString) -> Error {
+        Error::BadReply { url: self.pool.hosts[self.node].clone(), cause: cause.to_string() }
     }
 
     async fn exchange(
         &mut self,
-        node: usize,
         request: hyper::http::request::Builder,
         body: Bytes,
     ) -> Result<Bytes, Error> {
-        let own = self.open.take().filter(|(its, it)| *its == node && !it.is_closed());
+        let (own, node) = (self.open.take().filter(|it| !it.is_closed()), self.node);
         let (pool, host) = (&self.pool, &self.pool.hosts[node]);
         let exchange = async {
-            let mut sender = match own.map(|(_, it)| it).or_else(|| pool.reuse(node)) {
+            let mut sender = match own.or_else(|| pool.reuse(node)) {
                 Some(sender) => sender,
                 None => Box::pin(pool.connect(node)).await?,
             };
@@ -139,7 +137,7 @@ impl Connection {
         let exchanged = timeout(REPLY_TIMEOUT, exchange).await.unwrap_or_else(|it| Err(it.into()));
         let (sender, status, reply) = exchanged
             .map_err(|error| Error::Unreachable { url: host.clone(), cause: error.to_string() })?;
-        self.open = Some((node, sender));
+        self.open = Some(sender);
         if status.is_success() {
             return Ok(reply);
         }
@@ -152,8 +150,8 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        if let Some((node, sender)) = self.open.take() {
-            self.pool.idle.lock()[node].push_back(sender);
+        if let Some(sender) = self.open.take() {
+            self.pool.idle.lock()[self.node].push_back(sender);
         }
     }
 }

@@ -92,6 +92,8 @@ use marrowgate_devnet::Devnet;
 
 /// The open files that the bench needs besides its members' connections and its readers'.
 const OTHER_FILES: usize = 1_024;
+/// One node may have this many times an even share of the members' connections.
+const SHARES_OF_A_NODE: usize = 2;
 
 /// What a run says while it goes.
 #[derive(Debug, Clone)]
@@ -161,8 +163,9 @@ async fn open(
     let homes = homes.transpose()?;
     let clients: Vec<_> = urls.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
     let senders = Senders::all(&scenario.load, &urls[..scenario.at_start(urls.len())])?;
-    let pool = |size| (most > 0).then(|| Connections::new(&urls, size)).transpose();
-    let connections = [pool(most)?, pool(reads::MAX_OPEN)?];
+    let pool = |size, each| (most > 0).then(|| Connections::new(&urls, size, each)).transpose();
+    let each = (SHARES_OF_A_NODE * most).div_ceil(senders.len().max(1));
+    let connections = [pool(most, each)?, pool(reads::MAX_OPEN, reads::MAX_OPEN)?];
     let first = senders.first().context("the bench needs at least one node")?;
     let client = first.client.clone().with_patience(clients[0].patience());
     Roster::call(&clients, Height::ZERO, scenario, news).await?;

@@ -1,32 +1,32 @@
 //! One member's payment, with the requests that `Client::send` makes, on a connection of their own.
 //!
-//! A member begins at their own node, whatever has become of it. The real client that all of that
-//! node's senders share judges when to leave it and where to go, and its backoff paces the tries.
+//! A member begins at their own node, whatever has become of it. The Rust client's own code chooses the
+//! nodes that they ask after that, how long those hold a request, and the pauses between tries.
 //! The wait ends with the member's own answer, which is then compared with the final block.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use hyper::body::Bytes;
-use marrowgate_client::api::{
-    AccountKeys, ErrorCode, Level, Problem, Submitted, TransactionInfo, Verdict,
-};
-use marrowgate_client::{Error, Refusal};
+use marrowgate_client::api::{AccountKeys, ErrorCode, Level, Submitted, TransactionInfo, Verdict};
+use marrowgate_client::{Answered, Client, Error, Refusal, Turn, in_turn, look_gap};
 use marrowgate_types::{Transaction, encode};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::seq::index::sample;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::connections::{Connection, Connections};
 use super::population::Account;
 use super::reads;
 use super::run::Run;
 
-/// As in the Rust client: how soon it asks a node for its health and how long it waits for that, how
-/// long a node may hold a request, and the least time between two looks at a status.
-const PROBE_GAP: Duration = Duration::from_millis(200);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
-const HOLD_MS: u32 = 3_000;
-const LOOK_GAP: Duration = Duration::from_millis(200);
+/// The Rust client leaves a node that is silent for this long during a read, if it has another.
+const SILENCE: Duration = Duration::from_millis(900);
+/// It sends without having read the balance after this long.
+const CHECK_TIME: Duration = Duration::from_secs(5);
 
 /// How a payment ends for its member.
 enum End {
@@ -39,16 +39,27 @@ enum End {
 
 struct Member<'a> {
     run: &'a Arc<Run>,
-    senders: usize,
-    from: Account,
+    connections: &'a Arc<Connections>,
+    /// It makes no request, and only paces the tries.
+    client: Client,
     transaction: &'a Transaction,
-    connection: Connection,
-    /// Whether they have yet to try their own node.
-    is_new: bool,
-    has_read: bool,
-    is_acknowledged: bool,
+    began: Instant,
+    /// The nodes that they know, with the one in use first.
+    nodes: Mutex<Vec<usize>>,
     /// Whether some node may hold what another refuses, so that they cannot give up.
-    in_doubt: bool,
+    in_doubt: AtomicBool,
+}
+
+/// The nodes that a member of these `senders` knows, their own first.
+fn known_nodes(run: &Run, senders: usize, member: Account) -> Vec<usize> {
+    let mut nodes = run.senders[senders].nodes.clone();
+    if !run.scenario.load.rings && nodes.len() > 1 {
+        let (own, count) = (nodes[0], run.scenario.at_start(run.nodes.len()));
+        let mut random = ChaCha8Rng::seed_from_u64(run.scenario.seed ^ u64::from(member));
+        let steps = sample(&mut random, count - 1, nodes.len() - 1);
+        nodes[1..].iter_mut().zip(steps).for_each(|(it, step)| *it = (own + 1 + step) % count);
+    }
+    nodes
 }
 
 /// Sends `transaction` through the node of these `senders`, and checks what its member is told.
@@ -58,31 +69,24 @@ pub(super) async fn pay(
     (senders, from): (usize, Account),
     transaction: &Transaction,
 ) {
-    let connection = match connections.try_take() {
-        Some(connection) => connection,
-        None => {
-            run.record.lock().waited_for_connection += 1;
-            if !run.scenario.load.retry_when_full {
-                return run.record.lock().give_up(transaction.id());
-            }
-            connections.take().await
-        }
-    };
-    let member = Mutex::new(Member {
+    let nodes = known_nodes(run, senders, from);
+    if !run.scenario.load.retry_when_full && connections.is_full(nodes[0]) {
+        let mut record = run.record.lock();
+        record.waited_for_connection += 1;
+        return record.give_up(transaction.id());
+    }
+    let member = Member {
         run,
-        senders,
-        from,
+        connections,
+        client: run.senders[senders].client.clone().with_patience(Duration::MAX),
         transaction,
-        connection,
-        is_new: true,
-        has_read: false,
-        is_acknowledged: false,
-        in_doubt: false,
-    });
-    let client = run.senders[senders].client.clone().with_patience(Duration::MAX);
-    let end = client.retry(|| async { member.lock().await.attempt().await }).await;
+        began: Instant::now(),
+        nodes: Mutex::new(nodes),
+        in_doubt: AtomicBool::new(false),
+    };
+    member.read(from).await;
+    let end = member.send().await;
     let (id, now) = (transaction.id(), run.now());
-    drop(member);
     match end {
         Ok(End::Answered(info)) => {
             run.until_entered(info.ended_height.unwrap_or(info.height)).await;
@@ -99,121 +103,129 @@ pub(super) async fn pay(
 }
 
 impl Member<'_> {
-    /// One try at the node in use, and at each that the client moves to meanwhile.
-    async fn attempt(&mut self) -> Result<End, Error> {
-        let run = self.run;
-        let (client, nodes) = (&run.senders[self.senders].client, &run.senders[self.senders].nodes);
-        loop {
-            let in_use = client.node();
-            let place = if std::mem::take(&mut self.is_new) { 0 } else { in_use };
-            let leave = async {
-                if place == in_use {
-                    return client.until_moved_from(place).await;
-                }
-                // The others have left this node, but a member must find that out for themselves.
-                sleep(PROBE_GAP).await;
-                let own = run.nodes[nodes[place]].at(Level::Confirmed);
-                drop(timeout(PROBE_TIMEOUT, Box::pin(own.health())).await);
-            };
-            tokio::select! {
-                biased;
-                end = self.pay_at(nodes[place]) => match end {
-                    Err(error) if error.is_temporary() && client.node() != place => {}
-                    end => return end,
-                },
-                () = leave => self.in_doubt = true,
+    async fn connect(&self, node: usize) -> Connection {
+        if self.connections.is_full(node) {
+            self.run.record.lock().waited_for_connection += 1;
+        }
+        self.connections.take(node).await
+    }
+
+    /// Looks whether the account can pay. A client sends even if that fails, and then at another node.
+    async fn read(&self, from: Account) {
+        let (run, body, level) = (self.run.clone(), self.transaction.body(), Level::Confirmed);
+        let (node, is_alone) = {
+            let nodes = self.nodes.lock();
+            (nodes[0], nodes.len() == 1)
+        };
+        let read = async {
+            let mut connection = self.connect(node).await;
+            let read = reads::balance(&run, &mut connection, level, body.sender).await;
+            if body.key.is_some() {
+                let route =
+                    format!("/v1/accounts/{}/keys?at={level}&{}", body.sender, run.demand());
+                drop(connection.get::<AccountKeys>(&route).await);
             }
+            read
+        };
+        match timeout(if is_alone { CHECK_TIME } else { SILENCE }, read).await {
+            Ok(Ok(read)) => drop(tokio::spawn(async move {
+                reads::check(&run, (node, level), from, read, None).await;
+            })),
+            _ => self.nodes.lock().rotate_left(1),
         }
     }
 
-    async fn pay_at(&mut self, node: usize) -> Result<End, Error> {
-        if !std::mem::replace(&mut self.has_read, true) {
-            self.read(node).await;
-        }
+    async fn send(&self) -> Result<End, Error> {
+        let mut is_repeat = false;
         loop {
-            if !self.is_acknowledged
-                && let Some(end) = self.post(node).await?
-            {
+            let posted = Instant::now();
+            if let Some(end) = self.client.retry(|| self.post()).await? {
                 return Ok(end);
             }
-            let asked = Instant::now();
-            let route = self.held(&format!("/v1/transactions/{}", self.transaction.id()));
-            match self.connection.get::<Box<TransactionInfo>>(node, &route).await {
-                Ok(info) if info.outcome().has_ended_at(Level::Final) => {
-                    return Ok(End::Answered(info));
+            if std::mem::replace(&mut is_repeat, true) {
+                sleep_until(posted + look_gap(posted - self.began)).await;
+            }
+            loop {
+                let asked = Instant::now();
+                match self.client.retry(|| self.try_in_turn(|it| self.look(it))).await {
+                    Ok(info) if info.outcome().has_ended_at(Level::Final) => {
+                        return Ok(End::Answered(info));
+                    }
+                    Ok(_) => sleep_until(asked + look_gap(asked - self.began)).await,
+                    Err(error) if is_unknown(&error) => break,
+                    Err(error) => return Err(error),
                 }
-                Ok(_) => sleep_until(asked + LOOK_GAP).await,
-                Err(error) if is_unknown(&error) => {
-                    self.is_acknowledged = false;
-                    sleep_until(asked + LOOK_GAP).await;
-                }
-                Err(error) => return Err(error),
             }
         }
     }
 
-    fn held(&self, route: &str) -> String {
-        format!("{route}?until=final&hold_ms={HOLD_MS}&at=confirmed&{}", self.run.demand())
+    async fn try_in_turn<T, F>(&self, ask: impl Fn(Turn) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut nodes = self.nodes.lock().clone();
+        let Answered { result, node, in_doubt } =
+            in_turn((nodes[0], &nodes[1..]), self.began.elapsed(), ask).await;
+        nodes.sort_by_key(|&it| it != node);
+        *self.nodes.lock() = nodes;
+        // No proxy stands before these nodes, so being turned away leaves no doubt.
+        let is_refused =
+            result.as_ref().is_err_and(|it| Refusal::of(it.problem()) != Refusal::InDoubt);
+        self.in_doubt.fetch_or(in_doubt || !is_refused, Relaxed);
+        result
     }
 
-    /// Looks whether the account can pay. A client sends even if that fails.
-    async fn read(&mut self, node: usize) {
-        let (run, body, from) = (self.run.clone(), self.transaction.body(), self.from);
-        let level = Level::Confirmed;
-        let read = reads::balance(&run, &mut self.connection, node, level, body.sender).await;
-        if body.key.is_some() {
-            let route = format!("/v1/accounts/{}/keys?at={level}&{}", body.sender, run.demand());
-            drop(self.connection.get::<AccountKeys>(node, &route).await);
-        }
-        if let Ok(read) = read {
-            tokio::spawn(async move { reads::check(&run, (node, level), from, read, None).await });
+    fn held(&self, route: &str, turn: Turn) -> String {
+        format!("{route}?until=final&{}&at=confirmed&{}", turn.query(), self.run.demand())
+    }
+
+    async fn look(&self, turn: Turn) -> Result<Box<TransactionInfo>, Error> {
+        let route = self.held(&format!("/v1/transactions/{}", self.transaction.id()), turn);
+        self.connect(turn.node).await.get(&route).await
+    }
+
+    /// One try at posting. It gives no end if a node has taken the transaction and has no last status
+    /// yet, as one of 0.5.0 never has.
+    async fn post(&self) -> Result<Option<End>, Error> {
+        let error = match self.try_in_turn(|turn| self.post_at(turn)).await {
+            Ok(info) => return Ok(info.map(End::Answered)),
+            Err(error) => error,
+        };
+        let in_doubt = self.in_doubt.load(Relaxed);
+        match error.code() {
+            Some(ErrorCode::Busy) => {
+                self.run.record.lock().refuse_as_full(self.transaction.id());
+                let insists = self.run.scenario.load.retry_when_full || in_doubt;
+                if insists { Err(error) } else { Ok(Some(End::GaveUp)) }
+            }
+            Some(ErrorCode::NonceUsed | ErrorCode::HistoryUnavailable) if in_doubt => {
+                Ok(Some(End::Unknown))
+            }
+            _ => Err(error),
         }
     }
 
-    /// Posts the transaction, and asks the node to hold its reply. It gives no end if the node has taken
-    /// it and has no last status yet, as one of 0.5.0 never has.
-    async fn post(&mut self, node: usize) -> Result<Option<End>, Error> {
-        let (route, id) = (self.held("/v1/transactions"), self.transaction.id());
+    async fn post_at(&self, turn: Turn) -> Result<Option<Box<TransactionInfo>>, Error> {
         let body = Bytes::from(encode(std::slice::from_ref(self.transaction)));
-        // Until the node has answered, it may have taken this copy.
-        let was_in_doubt = std::mem::replace(&mut self.in_doubt, true);
-        let verdict = match self.connection.post(node, &route, body).await {
-            Ok(reply) => match serde_json::from_slice::<[Box<TransactionInfo>; 1]>(&reply) {
-                Ok([info]) if info.outcome().has_ended_at(Level::Final) => {
-                    return Ok(Some(End::Answered(info)));
-                }
-                Ok(_) => Verdict::Accepted,
-                Err(_) => verdict(&reply)
-                    .ok_or_else(|| self.connection.bad_reply(node, "it is not one verdict"))?,
-            },
-            Err(Error::Refused(problem)) => Verdict::Refused(problem),
-            Err(error) => return Err(error),
+        let mut connection = self.connect(turn.node).await;
+        let reply = connection.post(&self.held("/v1/transactions", turn), body).await?;
+        let verdict = match serde_json::from_slice::<[Box<TransactionInfo>; 1]>(&reply) {
+            Ok([info]) if info.outcome().has_ended_at(Level::Final) => return Ok(Some(info)),
+            Ok(_) => Verdict::Accepted,
+            Err(_) => {
+                verdict(&reply).ok_or_else(|| connection.bad_reply("it is not one verdict"))?
+            }
         };
         match verdict {
             Verdict::Accepted | Verdict::Known => {
-                self.is_acknowledged = true;
-                self.run.record.lock().acknowledge(id, node, self.run.now());
+                self.run.record.lock().acknowledge(
+                    self.transaction.id(),
+                    turn.node,
+                    self.run.now(),
+                );
                 Ok(None)
             }
-            Verdict::Refused(problem) | Verdict::Unknown(problem) => {
-                // No proxy stands before these nodes, so being turned away leaves no doubt.
-                self.in_doubt = was_in_doubt || Refusal::of(Some(&problem)) == Refusal::InDoubt;
-                self.after_refusal(problem).map(Some)
-            }
-        }
-    }
-
-    fn after_refusal(&self, problem: Problem) -> Result<End, Error> {
-        match problem.code {
-            ErrorCode::Busy => {
-                self.run.record.lock().refuse_as_full(self.transaction.id());
-                let insists = self.run.scenario.load.retry_when_full || self.in_doubt;
-                if insists { Err(problem.into()) } else { Ok(End::GaveUp) }
-            }
-            ErrorCode::NonceUsed | ErrorCode::HistoryUnavailable if self.in_doubt => {
-                Ok(End::Unknown)
-            }
-            _ => Err(problem.into()),
+            Verdict::Refused(problem) | Verdict::Unknown(problem) => Err(problem.into()),
         }
     }
 }

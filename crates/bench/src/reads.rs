@@ -66,11 +66,10 @@ pub(super) async fn read(run: Arc<Run>, rate: u32) {
 pub(super) async fn balance(
     run: &Run,
     connection: &mut Connection,
-    node: usize,
     level: Level,
     address: Address,
 ) -> Result<api::Account, Error> {
-    connection.get(node, &format!("/v1/accounts/{address}?at={level}&{}", run.demand())).await
+    connection.get(&format!("/v1/accounts/{address}?at={level}&{}", run.demand())).await
 }
 
 async fn ask(
@@ -84,7 +83,7 @@ async fn ask(
     let address = run.population.address(account);
     let read = async {
         match &run.readers {
-            Some(readers) => balance(&run, &mut readers.take().await, node, level, address).await,
+            Some(readers) => balance(&run, &mut readers.take(node).await, level, address).await,
             None => Box::pin(run.nodes[node].at(level).account(address)).await,
         }
     };

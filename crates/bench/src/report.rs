@@ -85,6 +85,8 @@ pub struct Report {
     pub blocks: usize,
     /// The longest time between one confirmed block and the next.
     pub longest_block_gap_ms: u32,
+    /// The longest time in which no node announced a new final block.
+    pub longest_final_gap_ms: u32,
     /// The most blocks between two steps of one computation.
     pub longest_step_gap_blocks: u64,
     /// The time after the first node by which 99% of the nodes' announcements of final blocks came.
@@ -119,6 +121,11 @@ pub(super) fn percentile(values: &mut [Ms], percent: usize) -> Ms {
     rank.checked_sub(1).map_or(0, |index| *values.select_nth_unstable(index).1)
 }
 
+fn longest_gap(mut times: Vec<Ms>) -> Ms {
+    times.sort_unstable();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+}
+
 impl Report {
     /// The figures that come from the record.
     pub(super) fn new(run: &Run, record: &Record) -> Self {
@@ -129,6 +136,7 @@ impl Report {
         let times = Times::new(record, &timelines, &entrances, duration);
         let timed = Self::default().timed(times);
         let confirmed: Vec<Ms> = record.confirmed.values().map(|&(at, _)| at).collect();
+        let finals = record.finals.values().map(|it| it.first_announced);
         let mut lags = Vec::new();
         for block in record.finals.values() {
             lags.extend(block.announced.iter().flatten().map(|time| time - block.first_announced));
@@ -147,11 +155,8 @@ impl Report {
             reads_unchecked: record.reads_unchecked,
             reads_unanswered: record.reads_unanswered,
             blocks: confirmed.len(),
-            longest_block_gap_ms: confirmed
-                .windows(2)
-                .map(|pair| pair[1].saturating_sub(pair[0]))
-                .max()
-                .unwrap_or(0),
+            longest_block_gap_ms: longest_gap(confirmed),
+            longest_final_gap_ms: longest_gap(finals.chain([duration]).collect()),
             longest_step_gap_blocks: record.steps.longest_gap(),
             announcement_lag_p99_ms: percentile(&mut lags, 99),
             generator_lag_ms: record.generator_lag,
@@ -228,7 +233,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "blocks   {blocks}, at most {longest_block_gap_ms} ms apart; steps at most {longest_step_gap_blocks} blocks apart"
+            "blocks   {blocks}, at most {longest_block_gap_ms} ms apart, and final ones {} ms; steps at most {longest_step_gap_blocks} blocks apart",
+            self.longest_final_gap_ms
         )?;
         if let Some(payout) = &self.payout {
             let PayoutFigures { members, blocks, seconds, units, steps_by_producer, .. } = payout;

@@ -121,7 +121,7 @@ pub struct Load {
     /// How many transactions share an HTTP request, which is sent when the last is due.
     pub request_size: usize,
     /// If not 0, each member has a connection to themselves and makes all the requests of a real client.
-    /// At most this many are open on a load machine, and 2,048 more for reads.
+    /// At most this many are open on a load machine, and 2,048 more for reads. One node gets at most twice an even share.
     pub connections: usize,
     /// The nodes through which it enters, counting from 0. By default, all.
     pub through: Vec<usize>,
@@ -130,6 +130,9 @@ pub struct Load {
     pub observer: Option<usize>,
     /// How many other nodes each sender knows.
     pub fallbacks: usize,
+    /// Whether all members of a node know the same others, evenly spaced, as if their cooperative had
+    /// given them one list. Otherwise each member's are drawn at random.
+    pub rings: bool,
     /// Whether a sender who leaves a node sends what that had acknowledged to the next.
     pub resend: bool,
     /// Whether a sender that is told "full", or finds all `connections` in use, tries again or gives up.
@@ -173,6 +176,7 @@ impl Default for Load {
             through: Vec::new(),
             observer: None,
             fallbacks: 5,
+            rings: false,
             resend: false,
             retry_when_full: true,
             crowded: false,

@@ -3,11 +3,12 @@
 //! A block's outcomes are fetched once, from the first node to confirm it, and count once that very
 //! block is final. A sender's wait does not end before then.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, stream};
-use marrowgate_client::api::{BlockOutcomes, Event, Level};
+use marrowgate_client::api::{BlockOutcomes, Event, Level, Status};
 use marrowgate_client::{Client, Error, Events};
 use marrowgate_devnet::Role;
 use marrowgate_types::Height;
@@ -89,7 +90,10 @@ fn raise(highest: &watch::Sender<Highest>, new: Highest) {
 
 /// Waits until a node has announced `height` or more, and returns that node.
 async fn first_at(mut highest: watch::Receiver<Highest>, height: Height) -> usize {
-    highest.wait_for(|highest| highest.0 >= height).await.expect("its sender outlives this").1
+    let node = highest.wait_for(|highest| highest.0 >= height).await.map(|it| it.1);
+    // The listeners may be stopped first when the run ends.
+    let Ok(node) = node else { return pending().await };
+    node
 }
 
 /// Notes when `node` announces each block after `after`, and when it is down. It never returns.
@@ -100,6 +104,7 @@ async fn listen(
     mut after: Height,
     confirmed: watch::Sender<Highest>,
 ) {
+    let mut becoming_ready = JoinSet::new();
     loop {
         while let Ok(event) = events.next().await {
             let (Event::Confirmed(block) | Event::Final(block)) = event else { continue };
@@ -119,24 +124,35 @@ async fn listen(
                 raise(&run.announced, (after, node));
             }
         }
+        becoming_ready.shutdown().await;
         run.record.lock().set_down(node, true, run.now());
-        let mut pause = RETRY_PAUSE;
-        let status = loop {
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
-            match run.nodes[node].status().await {
-                Ok(status) if status.ready => break status,
-                _ => {}
-            }
-        };
+        // A producer that rebuilds its share of history has the latest blocks long before it is ready.
+        let status = status_once(&run, node, |status| !status.stale).await;
         let served = status.final_height;
         run.expect(served >= after, || {
-            format!("node {node} is ready at height {served}, but had {after} final")
+            format!("node {node} is current at height {served}, but had {after} final")
         });
         // A node that fetched the state has no blocks before it.
         after = after.max(Height(status.first_height.0.saturating_sub(1)));
-        run.record.lock().set_down(node, false, run.now());
         events = run.nodes[node].allow_stale().block_events(after);
+        let run = run.clone();
+        becoming_ready.spawn(async move {
+            if !status.ready {
+                status_once(&run, node, |status| status.ready).await;
+            }
+            run.record.lock().set_down(node, false, run.now());
+        });
+    }
+}
+
+async fn status_once(run: &Run, node: usize, holds: fn(&Status) -> bool) -> Status {
+    let mut pause = RETRY_PAUSE;
+    loop {
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
+        if let Some(status) = run.nodes[node].status().await.ok().filter(holds) {
+            return status;
+        }
     }
 }
 

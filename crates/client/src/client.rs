@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::endpoint::Endpoint;
 use crate::names::Names;
 use crate::nodes::Nodes;
+use crate::turns::random;
 use crate::{Error, Result, tls};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -25,6 +26,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// request has been failing, so a short fault costs little and a long one brings few tries.
 const USUAL_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Each try costs a busy node time, so the load of those who wait for one must not add up.
+const LONGEST_PAUSE_IF_BUSY: Duration = Duration::from_secs(20);
 
 /// Connections to one or more nodes of a chain. Clones share them, and all that they have seen.
 #[derive(Debug, Clone)]
@@ -70,10 +73,12 @@ impl Backoff {
         if !error.is_temporary() || failing_for >= patience {
             return Err(error);
         }
-        let pause = self.pause.max(error.retry_after().unwrap_or_default());
-        self.pause = (2 * self.pause).min((failing_for / 4).clamp(USUAL_PAUSE, LONGEST_PAUSE));
+        let is_busy = error.code() == Some(ErrorCode::Busy);
+        let longest = if is_busy { LONGEST_PAUSE_IF_BUSY } else { LONGEST_PAUSE };
+        let pause = self.pause.min(longest).max(error.retry_after().unwrap_or_default());
+        self.pause = (2 * self.pause).min((failing_for / 4).clamp(USUAL_PAUSE, longest));
         // Clients that were turned away together should not come back together.
-        let pause = pause + pause / 1_024 * (getrandom::u32().unwrap_or(0) % 256);
+        let pause = pause + pause / 1_024 * (random() % 256);
         Ok(pause.min(patience - failing_for))
     }
 }
@@ -242,7 +247,8 @@ mod tests {
             failing_for += *pauses.push_mut(backoff.after(busy()).unwrap());
         }
         assert!(pauses.len() < 25 && pauses[0] >= Duration::from_millis(100), "{pauses:?}");
-        assert!(pauses.iter().all(|&it| it <= LONGEST_PAUSE * 5 / 4));
+        assert!(pauses.iter().all(|&it| it <= failing_for / 4 * 5 / 4));
+        assert!(pauses.last() > Some(&(LONGEST_PAUSE * 5 / 4)), "{pauses:?}");
         assert!(pauses.windows(2).skip(16).any(|pair| pair[0] != pair[1]));
     }
 

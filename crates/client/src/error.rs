@@ -69,7 +69,8 @@ impl Error {
         self.problem().map(|problem| problem.code)
     }
 
-    pub(crate) fn problem(&self) -> Option<&Problem> {
+    /// What a node said, if it refused.
+    pub fn problem(&self) -> Option<&Problem> {
         match self {
             Self::Refused(problem) | Self::Rejected { problem, .. } => Some(problem),
             _ => None,

@@ -31,6 +31,7 @@ mod signer;
 mod submit;
 mod tls;
 mod transport;
+mod turns;
 mod wait;
 
 pub use client::Client;
@@ -45,4 +46,5 @@ pub use reads::NonceUse;
 pub use refusal::Refusal;
 pub use relay::Relayed;
 pub use signer::{Signer, start_of_word, with_margin};
+pub use turns::{Answered, Turn, in_turn, look_gap};
 pub use wait::Wait;

@@ -1,6 +1,6 @@
 //! Which of a client's nodes is in use, and moving to another when it fails.
 //!
-//! While any request or stream is open, one task asks the node in use for its health. When that or
+//! A payment finds its node [by itself](crate::turns). While any other request or a stream is open, one task asks the node in use for its health. When that or
 //! a request goes badly, the others are asked all at once, and the client moves to the first that
 //! is better. A move costs repeating what was under way, on new connections.
 //!
@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use marrowgate_api::limits::SUSPECT_AGE_MS;
 use marrowgate_api::{ErrorCode, Problem, header};
 use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
@@ -19,6 +20,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Error;
 use crate::acknowledged::Acknowledged;
 use crate::endpoint::Endpoint;
 use crate::pass::Passes;
@@ -33,8 +35,6 @@ const LONGEST_SEARCH_GAP: Duration = Duration::from_secs(1);
 const PROBE_TRIPS: u32 = 3;
 /// A node whose distance is not known yet gets this long, if no other answers.
 const LONGEST_PROBE: Duration = Duration::from_secs(4);
-/// A sound node's knowledge is rarely a second old, so one with this age is probably cut off.
-const SUSPECT_AGE_MS: u64 = 1_250;
 /// More requests wait in the client. Otherwise each would open a connection to a node that is
 /// already late. This many carry 18,000 a second over a round trip of 110 ms.
 const MAX_REQUESTS: usize = 2_048;
@@ -62,6 +62,15 @@ impl Fitness {
             _ if headers.contains_key(header::STALE) => Self::Unwell,
             Some(SUSPECT_AGE_MS..) => Self::Suspect,
             _ => Self::Well,
+        }
+    }
+
+    /// What a failure shows. A gateway that limits the rate of requests says nothing against its node.
+    pub(crate) fn of_error(error: &Error) -> Self {
+        match (error, error.code()) {
+            (_, Some(ErrorCode::NotReady)) => Self::Unwell,
+            (Error::Gateway { status: 429, .. }, _) | (_, Some(_)) => Self::Well,
+            _ => Self::Silent,
         }
     }
 }
@@ -216,6 +225,11 @@ impl Nodes {
     pub(crate) async fn choose(&self, node: usize) {
         let _searching = self.searched.lock().await;
         self.chosen.send_replace(node);
+    }
+
+    /// Moves `to` a node that has served a request, unless the client has left the other already.
+    pub(crate) fn follow(&self, from: usize, to: usize) {
+        self.chosen.send_if_modified(|it| *it == from && std::mem::replace(it, to) != to);
     }
 
     pub(crate) async fn return_to_first(&self) {

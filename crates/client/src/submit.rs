@@ -14,7 +14,6 @@ use marrowgate_types::{Transaction, TxId};
 use tokio::time::{Instant, sleep};
 
 use crate::transport::{Request, SUBMIT, Tried};
-use crate::wait::HOLD;
 use crate::{Client, Error, NonceUse, Refusal, Result, Wait};
 
 /// How many of the latest transactions a client remembers having sent.
@@ -186,6 +185,7 @@ impl Client {
         {
             return Err(Error::Rejected { index: 0, id: one.id(), problem });
         }
+        let began = Instant::now();
         let first_left = UNIX_EPOCH.elapsed().unwrap_or_default();
         let left_in_time = |it: &Transaction| {
             it.body().expires.is_some_and(|at| Duration::from_millis(at.0) >= first_left)
@@ -200,11 +200,13 @@ impl Client {
             offered.truncate(self.nodes.uplink.lock().fitting(&offered));
             let start = Instant::now();
             let request = match wait {
-                Some(wait) => Request::held(&offered, wait.level, HOLD),
+                Some(wait) => Request::held(&offered, wait.level, began),
                 None => Request::binary(SUBMIT, &offered),
             };
             let Tried { result, left_a_node } = self.try_fetch_twice(&request).await;
-            let shrinks = self.nodes.uplink.lock().note(start.elapsed(), result.is_err());
+            // The time for which a node holds a request says nothing of the link.
+            let shrinks =
+                wait.is_none() && self.nodes.uplink.lock().note(start.elapsed(), result.is_err());
             let verdicts = match wait {
                 Some(_) => self.held_verdict(result, offered[0].id(), &mut status),
                 None => self.verdicts(result, offered.len()),

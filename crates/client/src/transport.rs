@@ -21,6 +21,7 @@ use tokio::time::{Instant, interval_at};
 use crate::error::Remedy;
 use crate::nodes::Fitness;
 use crate::seen::{is_unmarked_but_older, number};
+use crate::turns::{Answered, FIRST_HOLD, Turn, in_turn, longest_hold};
 use crate::{Client, Error, Result};
 
 const JSON: &str = "application/json";
@@ -52,16 +53,22 @@ pub(crate) struct Request<'a> {
     body: Option<Bytes>,
     /// The time for one that runs a contract.
     run_time: Option<Duration>,
-    /// For how long the node may hold it. That comes on top of any limit on the reply's time.
-    hold: Duration,
-    /// The level of the block that it is held for.
-    until: Option<Level>,
+    /// The level of the block that it is held for, and for how long. That comes on top of any limit
+    /// on the reply's time.
+    until: Option<(Level, Hold)>,
+}
+
+/// For how long a node may hold a request.
+#[derive(Clone, Copy)]
+pub(crate) enum Hold {
+    For(Duration),
+    /// The longer, the longer its transaction has been pending since this time.
+    GrowingSince(Instant),
 }
 
 impl<'a> Request<'a> {
     fn get(route: &'a str, media_type: &'static str) -> Self {
-        let (accept, hold) = (media_type, Duration::ZERO);
-        Self { route, media_type, accept, body: None, run_time: None, hold, until: None }
+        Self { route, media_type, accept: media_type, body: None, run_time: None, until: None }
     }
 
     fn json(route: &'a str, body: &impl Serialize) -> Self {
@@ -77,9 +84,17 @@ impl<'a> Request<'a> {
     pub(crate) fn held(
         body: &(impl BorshSerialize + ?Sized),
         until: Level,
-        hold: Duration,
+        since: Instant,
     ) -> Self {
-        Self { accept: JSON, hold, until: Some(until), ..Self::binary(SUBMIT, body) }
+        let request = Self::binary(SUBMIT, body);
+        let hold =
+            if request.is_light() { Hold::GrowingSince(since) } else { Hold::For(FIRST_HOLD) };
+        Self { accept: JSON, until: Some((until, hold)), ..request }
+    }
+
+    /// Whether a second copy beside the first costs little.
+    fn is_light(&self) -> bool {
+        self.run_time.is_none() && self.body.as_ref().is_none_or(|it| it.len() <= SECOND_TRY_BYTES)
     }
 }
 
@@ -105,20 +120,36 @@ impl Client {
                 result = attempt(node) => result,
                 () = self.nodes.left(node) => Err(self.silent(node, "it stopped answering")),
             };
-            let fitness = match &result {
-                Ok((_, fitness)) => *fitness,
-                Err(Error::Gateway { status: 429, .. }) => Fitness::Well,
-                Err(error) if error.code() == Some(ErrorCode::NotReady) => Fitness::Unwell,
-                Err(error) if error.code().is_some() => Fitness::Well,
-                Err(_) => Fitness::Silent,
-            };
+            let fitness = result.as_ref().map_or_else(Fitness::of_error, |(_, fitness)| *fitness);
             if !self.nodes.reconsider(node, fitness).await || is_last {
-                let trouble = result.as_ref().err().filter(|error| error.is_temporary());
-                *self.nodes.seen.trouble.lock() = trouble.map(Error::to_string);
-                return Tried { result: result.map(|(answer, _)| answer), left_a_node: moves > 0 };
+                return self.tried(result.map(|(answer, _)| answer), moves > 0);
             }
             moves += 1;
         }
+    }
+
+    /// One try of a request for the outcome of a transaction that was sent at `since`.
+    async fn fetch_in_turn(&self, request: &Request<'_>, since: Instant) -> Tried<Bytes> {
+        let own = self.node();
+        let others = Vec::from_iter((0..self.nodes.endpoints.len()).filter(|&node| node != own));
+        let ask = |turn: Turn| async move {
+            let (reply, fitness) = self.fetch_at(turn, request).await?;
+            Ok((reply, if turn.may_be_behind() { Fitness::Well } else { fitness }))
+        };
+        let Answered { result, node, in_doubt } =
+            in_turn((own, &others), since.elapsed(), ask).await;
+        self.nodes.follow(own, node);
+        // A gateway, or a node of 0.5.0, answers though it is behind.
+        if let Ok((_, fitness)) = &result {
+            self.nodes.reconsider(node, *fitness).await;
+        }
+        self.tried(result.map(|(answer, _)| answer), in_doubt)
+    }
+
+    fn tried<T>(&self, result: Result<T>, left_a_node: bool) -> Tried<T> {
+        let trouble = result.as_ref().err().filter(|error| error.is_temporary());
+        *self.nodes.seen.trouble.lock() = trouble.map(Error::to_string);
+        Tried { result, left_a_node }
     }
 
     /// Sends a request to `node`. A reply that is not a success becomes an error.
@@ -178,7 +209,17 @@ impl Client {
     }
 
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
-        let Request { route, media_type, accept, ref body, run_time, hold, until } = *request;
+        let hold = match request.until {
+            None => Duration::ZERO,
+            Some((_, Hold::For(time))) => time,
+            Some((_, Hold::GrowingSince(_))) => FIRST_HOLD,
+        };
+        self.fetch_at(Turn::fixed(node, hold), request).await
+    }
+
+    async fn fetch_at(&self, turn: Turn, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
+        let Request { route, media_type, accept, ref body, run_time, until } = *request;
+        let (node, hold) = (turn.node, turn.hold());
         let (place, http) = match hold {
             Duration::ZERO => self.nodes.place(route == SUBMIT).await,
             _ => (None, &self.nodes.http),
@@ -189,7 +230,7 @@ impl Client {
         let separator = if route.contains('?') { '&' } else { '?' };
         let (demand, lived) =
             (self.nodes.seen.demand(self.allow_stale), self.nodes.seen.lifetime());
-        let held = until.map(|until| format!("until={until}&hold_ms={}&", hold.as_millis()));
+        let held = until.map(|(until, _)| format!("until={until}&{}&", turn.query()));
         let held = held.unwrap_or_default();
         let url = format!("{route}{separator}{held}at={}&{demand}", self.level);
         let url = self.nodes.endpoints[node].join(&url);
@@ -219,7 +260,7 @@ impl Client {
         if self.requires_mark && is_dated && is_unmarked_but_older(response.headers(), lived) {
             drop((place, response));
             let strict = Self { allow_stale: false, requires_mark: false, ..self.clone() };
-            return Box::pin(strict.fetch_from(node, request)).await;
+            return Box::pin(strict.fetch_at(turn, request)).await;
         }
         let response = self.success(node, response).await;
         if let (Err(Error::Refused(problem)), SUBMIT) = (&response, route) {
@@ -234,17 +275,29 @@ impl Client {
     }
 
     pub(crate) async fn try_fetch(&self, request: &Request<'_>) -> Tried<Bytes> {
-        self.at_fit_node(|node| self.fetch_from(node, request)).await
+        match request.until {
+            Some((_, Hold::GrowingSince(since))) => {
+                Box::pin(self.fetch_in_turn(request, since)).await
+            }
+            _ => self.at_fit_node(|node| self.fetch_from(node, request)).await,
+        }
     }
 
     /// The same, with a second try beside a first that stays unanswered.
     pub(crate) async fn try_fetch_twice(&self, request: &Request<'_>) -> Tried<Bytes> {
-        let is_light = request.run_time.is_none()
-            && request.body.as_ref().is_none_or(|body| body.len() <= SECOND_TRY_BYTES);
+        let after = match request.until {
+            Some((_, Hold::GrowingSince(_))) if self.nodes.endpoints.len() > 1 => {
+                return self.try_fetch(request).await;
+            }
+            Some((_, Hold::GrowingSince(since))) => {
+                SECOND_TRY_AFTER + longest_hold(since.elapsed())
+            }
+            _ => SECOND_TRY_AFTER,
+        };
         let mut first = std::pin::pin!(self.try_fetch(request));
         tokio::select! {
             tried = &mut first => return tried,
-            () = tokio::time::sleep(SECOND_TRY_AFTER), if is_light && !self.patience.is_zero() => {}
+            () = tokio::time::sleep(after), if request.is_light() && !self.patience.is_zero() => {}
         }
         let Tried { result, .. } = tokio::select! {
             tried = first => tried,
@@ -348,11 +401,11 @@ impl Client {
         &self,
         id: TxId,
         level: Level,
-        hold: Duration,
+        hold: Hold,
     ) -> Result<Option<TransactionInfo>> {
         let route = format!("/v1/transactions/{id}");
         let reply =
-            self.fetch(Request { hold, until: Some(level), ..Request::get(&route, JSON) }).await;
+            self.fetch(Request { until: Some((level, hold)), ..Request::get(&route, JSON) }).await;
         unless_unknown(reply.and_then(|reply| self.decode_json(&reply)))
     }
 

@@ -15,17 +15,12 @@ use marrowgate_types::{Transaction, TxId};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::submit::chunks;
+use crate::transport::Hold;
+use crate::turns::{look_gap, progress_gap};
 use crate::{Client, Error, Events, Result};
 
 /// How long a node with a gap in its history may not know an id, before waiting is given up.
 const UNKNOWN_TIME: Duration = Duration::from_secs(30);
-/// How long a node may hold a look at a pending transaction. That covers a slot and its votes.
-pub(crate) const HOLD: Duration = Duration::from_secs(3);
-/// Looks begin at least this share of the wait apart, within these bounds. A call that waits or runs
-/// is held no longer, so that its progress shows.
-const LOOK_SHARE: u32 = 16;
-const SHORTEST_GAP: Duration = Duration::from_millis(200);
-const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// A gateway may hold events back, and a balancer may have given the stream to a node that is behind.
 const LONGEST_SLEEP: Duration = Duration::from_millis(1_200);
 /// A wait sits out a halt that lasts this many times the client's patience.
@@ -120,7 +115,8 @@ impl Client {
     }
 
     /// Submits `transaction` and waits until it has ended, whether it succeeds or fails.
-    /// `progress` sees its status whenever that changes, and in any case every few seconds.
+    /// `progress` sees its status whenever that changes, every few seconds while a call waits or runs, and
+    /// in any case twice a minute.
     pub async fn send(
         &self,
         transaction: &Transaction,
@@ -128,14 +124,14 @@ impl Client {
         mut progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
         let (id, deadline) = (transaction.id(), wait.deadline(self));
-        let transactions = std::slice::from_ref(transaction);
+        let (transactions, began) = (std::slice::from_ref(transaction), Instant::now());
         match deadline.run(id, self.submit_held(transaction, wait)).await? {
             Some(info) if info.outcome().has_ended_at(wait.level) => return Ok(info),
             Some(info) => progress(&info),
             None => {}
         }
         let ended = deadline
-            .run(id, self.waiting(wait).watch(id, transactions, wait.level, progress))
+            .run(id, self.waiting(wait).watch((id, began), transactions, wait.level, progress))
             .await;
         ended.map_err(|error| error.leaves_unknown(id))
     }
@@ -152,7 +148,15 @@ impl Client {
         let submitted = self.nodes.acknowledged.lock().get(id);
         let ended = wait
             .deadline(self)
-            .run(id, self.waiting(wait).watch(id, submitted.as_slice(), wait.level, progress))
+            .run(
+                id,
+                self.waiting(wait).watch(
+                    (id, Instant::now()),
+                    submitted.as_slice(),
+                    wait.level,
+                    progress,
+                ),
+            )
             .await;
         ended.map_err(|error| error.leaves_unknown(id))
     }
@@ -160,20 +164,24 @@ impl Client {
     /// Follows `id`, and submits `resend` whenever the node does not know it.
     async fn watch(
         &self,
-        id: TxId,
+        (id, began): (TxId, Instant),
         resend: &[Transaction],
         level: Level,
         mut progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
-        let (client, began) = (self.at(Level::Confirmed), Instant::now());
-        let (mut last_known, mut may_be_open, mut misses) = (began, resend.is_empty(), 0);
+        let client = self.at(Level::Confirmed);
+        let (mut last_known, mut may_be_open, mut misses) = (Instant::now(), resend.is_empty(), 0);
         loop {
             let asked = Instant::now();
-            let gap = ((asked - began) / LOOK_SHARE).clamp(SHORTEST_GAP, LONGEST_GAP);
-            let info = client.next_status(id, level, if may_be_open { gap } else { HOLD }).await?;
+            let (short, long) = (progress_gap(asked - began), look_gap(asked - began));
+            let hold = if may_be_open { Hold::For(short) } else { Hold::GrowingSince(began) };
+            let info = client.next_status(id, level, hold).await?;
+            let is_open =
+                |it: &TransactionInfo| matches!(it.status, TxStatus::Waiting | TxStatus::Running);
+            let gap = if info.as_ref().map_or(may_be_open, is_open) { short } else { long };
             if let Some(info) = &info {
                 (last_known, misses) = (Instant::now(), 0);
-                may_be_open = matches!(info.status, TxStatus::Waiting | TxStatus::Running);
+                may_be_open = is_open(info);
             }
             match info {
                 Some(info) if info.outcome().has_ended_at(level) => return Ok(info),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
@@ -23,6 +23,8 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 
+use super::connections::OneShot;
+use super::held::Hold;
 use super::reply::{Refused, Reply};
 use super::request::{At, Query};
 use super::{Api, App};
@@ -116,7 +118,7 @@ impl Freshness {
         if level == Level::Final { self.final_height } else { self.height }
     }
 
-    fn is_current(&self, now: Moment) -> bool {
+    pub(super) fn is_current(&self, now: Moment) -> bool {
         let is_fresh = self.as_of.age_ms(now).is_some_and(|age_ms| age_ms <= self.window_ms);
         self.serves && self.activity == Activity::Current && is_fresh
     }
@@ -315,9 +317,13 @@ pub(super) async fn guard(
     api: App,
     Query(demand): Query<Demand>,
     Query(At { at }): Query<At>,
+    Query(hold): Query<Hold>,
     request: Request,
     next: Next,
 ) -> Reply {
+    let may_wait =
+        request.method() == Method::GET && request.extensions().get::<OneShot>().is_none();
+    hold.admit(&api, demand, may_wait).await?;
     // To call something not final is to describe the final state, so that must meet the demand too.
     let is_about_finality = at == Level::Final && demand.max_age_ms.is_some();
     let (came, mut finality) = (moment(), Ok(()));

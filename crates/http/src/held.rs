@@ -8,17 +8,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use marrowgate_api::Level;
-use marrowgate_api::limits::HOLD_MS;
+use marrowgate_api::limits::{HOLD_MS, LONGEST_HOLD_MS, SUSPECT_AGE_MS};
+use marrowgate_api::{Demand, IfBehind, Level};
 use marrowgate_index::Snapshot;
 use marrowgate_ledger::Receipt;
+use marrowgate_os::moment;
 use marrowgate_types::{Height, TxId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
-use super::freshness::Freshness;
+use super::freshness::{AWAITS_WORD, Freshness, not_ready};
 use super::reply::Reply;
 use super::{Api, blocks};
 
@@ -28,19 +30,50 @@ const MAX_BLOCKS: u64 = 16;
 const TURNS: usize = 256;
 /// New requests wait for no more than this many of a block's receipts.
 const RECEIPTS_AT_ONCE: usize = 256;
+/// How often a request that waits for the node looks at it. Waking all at once would set it back again.
+const CATCH_UP_LOOK: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Hold {
     /// Holds the reply until a block of this level has changed the transaction's status.
     pub(super) until: Option<Level>,
-    /// The longest time for that. By default, and at most, 5,000.
+    /// The longest time for that. By default 5,000, and at most 25,000.
     hold_ms: Option<u64>,
+    /// What a node does that is behind: it refuses at once, or waits to catch up for as long as the hold.
+    #[param(inline)]
+    if_behind: Option<IfBehind>,
 }
 
 impl Hold {
     pub(super) fn longest(self) -> Duration {
-        Duration::from_millis(self.hold_ms.unwrap_or(HOLD_MS).min(HOLD_MS))
+        Duration::from_millis(self.hold_ms.unwrap_or(HOLD_MS).min(LONGEST_HOLD_MS))
+    }
+
+    /// Does what `if_behind` asks, before the request has cost anything.
+    pub(super) async fn admit(self, api: &Api, demand: Demand, may_wait: bool) -> Reply<()> {
+        match self.if_behind {
+            Some(IfBehind::Refuse) => {
+                let freshness = api.freshness();
+                let is_suspect = freshness.health().age_ms >= SUSPECT_AGE_MS;
+                let ailment =
+                    freshness.ailment().or_else(|| is_suspect.then(|| AWAITS_WORD.into()));
+                ailment.map_or(Ok(()), |it| Err(not_ready(&it).into()))
+            }
+            Some(IfBehind::Wait) if may_wait => {
+                let came = moment();
+                let meets =
+                    |it: Freshness| it.is_current(moment()) && it.require(demand, came).is_ok();
+                let caught_up = async {
+                    while !meets(api.freshness()) {
+                        sleep(CATCH_UP_LOOK).await;
+                    }
+                };
+                Box::pin(api.stop.run_until_cancelled(timeout(self.longest(), caught_up))).await;
+                Ok(())
+            }
+            _ => Ok(()),
+        }
     }
 }
 

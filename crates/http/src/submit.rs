@@ -104,6 +104,8 @@ pub(super) async fn submit(
     payload: Payload,
 ) -> Reply {
     let came = Instant::now();
+    let is_light = one_shot.is_none() && too_late.is_none() && payload.bytes.len() <= INLINE_BYTES;
+    hold.admit(&api, demand, is_light).await?;
     if !api.node.view().ready || api.history.latest().is_none() {
         api.freshness().require_current()?;
     }

@@ -9,7 +9,7 @@ use marrowgate_types::{Params, Transaction, TxId};
 use serde_json::{Value, json};
 
 use super::harness::{FINAL, call, endless, http_client, pay, plan, user};
-use crate::support::Network;
+use crate::support::{Network, until};
 
 /// How many requests for a status node 0 has answered.
 async fn looks(net: &Network) -> u64 {
@@ -141,4 +141,26 @@ async fn a_submission_whose_hold_has_ended_or_whose_client_has_left_outlives_a_c
         let info = net.client(0).wait(transaction.id(), FINAL, |_| {}).await.unwrap();
         assert_eq!(info.status, TxStatus::Succeeded);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_behind_refuses_at_once_or_keeps_the_request_until_it_has_caught_up() {
+    let net = Network::start(&plan(1, 1));
+    let payment = net.sign(pay(user(1).address(), 1));
+    let path = format!("/v1/transactions/{}?until=final&hold_ms=25000&if_behind=", payment.id());
+    net.devnet.node(0).pause().unwrap();
+    until("the follower is behind", || net.devnet.node(1).status().filter(|it| it.stale));
+    let (code, reply) = post(&net, 1, "until=final&if_behind=refuse", sent(&payment)).await;
+    assert_eq!((code, &reply["code"]), (503, &json!("not_ready")), "{reply}");
+    assert_eq!(net.devnet.node(1).status().unwrap().pending, 0);
+
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        net.devnet.node(0).resume().unwrap();
+    };
+    let posting = post(&net, 1, "until=final&hold_ms=25000&if_behind=wait", sent(&payment));
+    let asking = async { net.http_at(1, &format!("{path}wait"), None).await };
+    let ((code, reply), (asked, _), ()) = tokio::join!(posting, asking, resume);
+    assert_eq!((code, &reply["status"]), (200, &json!("succeeded")), "{reply}");
+    assert!([200, 404].contains(&asked), "{asked}");
 }
