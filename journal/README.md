@@ -82,6 +82,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [checks-before-money-moves](checks-before-money-moves.md) | What is checked before a list is paid, or a bank run is closed? |
 | [treasury-at-size](treasury-at-size.md) | What do its commands cost with 25 million members? |
 | [stated-identity](stated-identity.md) | Why does no sheet change an id or an address, and whose is a cash-out? |
+| [one-owner-for-each-key](one-owner-for-each-key.md) | Which votes does a change of identity strike out? |
 | [people-with-intentions](people-with-intentions.md) | How is the money path tested without copying its rules? |
 | [pots](pots.md) | How is withheld tax kept from other payments, and where did the fund find room? |
 | [treasury-model](treasury-model.md) | How are the treasury's features tested together? |

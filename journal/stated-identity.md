@@ -44,8 +44,8 @@ The command asks, and not the register, since the command is where an address is
 
 ## Votes of a denied key
 
-The register logs, by member and height, each key that the board denies and each that it gives them afterwards. A vote counts unless the last entry for its key, between the vote and the ballot's end, is a denial.
-So undoing a mistaken correction brings the vote back. Giving the vote to the key's real owner instead would have inferred how they meant to vote with other shares.
+The first rule was a log of denials for each member, with records of who had lost a key and from whom a correction had taken it. It needed three patches, and a fourth fault followed.
+[One owner for each key](one-owner-for-each-key.md) replaced it. Giving a vote to the key's real owner instead would have inferred how they meant to vote with other shares.
 
 A check in the tally's loop would have cost every member a further read. The tally instead visits the denials since the ballot opened, of which there are mostly none. The module grew by 4.6 KB.
 

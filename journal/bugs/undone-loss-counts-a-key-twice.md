@@ -6,7 +6,6 @@
 
 **Fix.** The register records whose lost key the board has called it, and the next statement denies it to them.
 
-**A plainer rule** is that a key has one owner at a time, and that a vote counts only if its member is that owner when the ballot ends.
-One history of owners for each key would replace the statements for each member, and both records of who had a key. It has not been built.
+[One owner for each key](../one-owner-for-each-key.md) has since replaced that record.
 
 **Test.** [`treasury/undone_loss_counts_a_key_twice`](../../tests/regression/cases/treasury/undone_loss_counts_a_key_twice.py).

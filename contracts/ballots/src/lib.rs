@@ -32,7 +32,7 @@ use treasury_core::{Added, labels};
 
 use crate::roll::Roll;
 use crate::secret::{SEALED, SECRETS, SHARES};
-use crate::votes::{Replaces, Vote};
+use crate::votes::{Depth, Replaces, Vote};
 
 // The officers' calls keep their places in line, so that a tally never passes a vote.
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = false);
@@ -126,11 +126,10 @@ impl Poll {
     }
 
     /// The vote that counts for a row of the roll.
-    fn vote_of(&self, roll: &Roll, seat: &Seat) -> Option<Vote> {
+    fn vote_of(&self, roll: &Roll, seat: &Seat) -> Option<(Vote, Option<Depth>)> {
         // The tally has removed the others.
-        let counts =
-            |it: &Vote| !it.is_denied(seat, self.end_ms()) || self.ballot().tally.is_some();
-        votes::of(roll, seat).filter(counts)
+        let end_ms = if self.ballot().tally.is_some() { 0 } else { self.end_ms() };
+        votes::counted(roll, seat, end_ms)
     }
 
     fn roll(&self, id: &String) -> Roll {
@@ -380,7 +379,7 @@ mod methods {
     fn marks(ballot: String, who: Who) -> Option<Vec<u16>> {
         let poll = Some(Poll::of(&ballot)).filter(|it| !it.is_secret())?;
         let roll = poll.roll(&ballot);
-        poll.vote_of(&roll, &roll.claim_of(&who).seat()?).map(Vote::marks)
+        poll.vote_of(&roll, &roll.claim_of(&who).seat()?).map(|it| it.0.marks())
     }
 
     /// How many members' votes the tally must check, since the board has corrected their keys.
@@ -407,7 +406,7 @@ mod methods {
         let poll = Poll::of(&ballot);
         let roll = poll.roll(&ballot);
         let seat = roll.claim_of(&who).seat()?;
-        poll.vote_of(&roll, &seat).and(secret::tracker(poll.number, seat.0))
+        secret::tracker((poll.number, seat.0), poll.vote_of(&roll, &seat)?.1)
     }
 
     /// A page of a secret ballot's votes by their rows in its roll. An empty page is the end.
@@ -447,7 +446,7 @@ mod methods {
         let roll = poll.roll(&ballot);
         let seat = roll.claim_of(&who).seat()?;
         Some(Standing {
-            choice: poll.vote_of(&roll, &seat).and_then(|it| it.choice()),
+            choice: poll.vote_of(&roll, &seat).and_then(|it| it.0.choice()),
             member: member(seat),
         })
     }

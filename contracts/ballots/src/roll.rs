@@ -7,7 +7,7 @@ use treasury_core::layout::{
     Departure, HANDOVERS, LATEST, MOVES, Register, SECOND_RELEASE_UNTIL_MS, Seat,
 };
 
-use crate::REGISTER;
+use crate::{REGISTER, votes};
 
 /// The register as it was when a ballot was opened.
 pub(crate) struct Roll {
@@ -70,12 +70,14 @@ impl Roll {
         }
         // Someone who has left keeps their vote, by the key that they left with and no earlier one.
         let leaver = last.as_ref().filter(|last| has_no_other_key(last));
+        let is_in_a_row = holder.is_some();
         match holder.map(|holder| self.row_of(&Person::seated(holder))) {
             // The first release recorded a leaver whose id was reused as it did a change of address.
             None if leaver.is_none() && last.as_ref().is_some_and(may_have_left) => Claim::Unknown,
             None if last.as_ref().is_none_or(|it| it.cause.retires()) => Claim::Absent,
             None | Some(Claim::Absent) => match leaver.map(leavers_row) {
                 None | Some(Claim::Absent) => self.earlier_leavers_row(key, held_ms),
+                Some(claim) if is_in_a_row => unless_disowned(claim, key, held_ms),
                 Some(claim) => claim,
             },
             // The first release may have given them the key while the call waited.
@@ -100,11 +102,21 @@ impl Roll {
                 claim = found;
             }
         }
-        claim
+        unless_disowned(claim, key, held_ms)
     }
 
     fn row_of(&self, person: &Person) -> Claim {
         REGISTER.row_in(self.register, person)
+    }
+}
+
+/// A leaver's key does not vote for them once the board has given it to another, since that would not count.
+#[cold]
+fn unless_disowned(claim: Claim, key: Address, held_ms: Option<u64>) -> Claim {
+    let time_ms = held_ms.unwrap_or(u64::MAX);
+    match claim {
+        Claim::Own(seat) if votes::is_disowned(&seat, &|it| *it == key, time_ms) => Claim::Absent,
+        claim => claim,
     }
 }
 

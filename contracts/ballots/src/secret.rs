@@ -15,12 +15,16 @@ use marrowgate_treasury_types::{
 use treasury_core::layout::Seat;
 
 use crate::meetings;
+use crate::votes::Depth;
 
 #[collection]
 pub(crate) const SECRETS: Map<String, SecretBallot> = Map::new(b'%');
-/// By the ballot's number and the member's address in its roll: their vote, and its ciphertexts.
+/// By the ballot's number and the member's address in its roll.
 #[collection]
-const CAST: Map<(u32, Address), (CastVote, Vec<u8>)> = Map::new(b'&');
+const CAST: Map<(u32, Address), Cast> = Map::new(b'&');
+/// The same for the votes that another key's has displaced.
+#[collection]
+const SET_ASIDE: Map<((u32, Address), Depth), Cast> = Map::new(b'.');
 /// The rows for which another key has voted than the one in the roll.
 #[collection]
 pub(crate) const REPLACED: Map<(u32, Address), ()> = Map::new(b',');
@@ -29,6 +33,9 @@ pub(crate) const SEALED: Map<String, SealedTally> = Map::new(SEALED_PREFIX);
 /// By a ballot's id and a trustee's index.
 #[collection]
 pub(crate) const SHARES: Map<(String, u8), Vec<Digest>> = Map::new(b')');
+
+/// A vote, and its ciphertexts.
+type Cast = (CastVote, Vec<u8>);
 
 /// So many votes fit one sum beside the total so far, by members and by shares.
 const VOTES_AT_ONCE: [usize; 2] = [15, 9];
@@ -85,13 +92,31 @@ pub(crate) fn keep(
 }
 
 /// Removes a row's vote, which does not count.
-pub(crate) fn forget(ballot: u32, row: Address) {
-    CAST.remove(&(ballot, row));
-    REPLACED.remove(&(ballot, row));
+pub(crate) fn forget(row: (u32, Address)) {
+    CAST.remove(&row);
+    REPLACED.remove(&row);
 }
 
-pub(crate) fn tracker(ballot: u32, row: Address) -> Option<Digest> {
-    CAST.heads::<CastVote>().get(&(ballot, row)).map(|it| it.tracker)
+/// Keeps a row's vote, if it is secret, before one with another key replaces it.
+pub(crate) fn set_aside(row: (u32, Address), depth: Depth) {
+    if let Some(cast) = CAST.get(&row) {
+        SET_ASIDE.insert(&(row, depth), &cast);
+    }
+}
+
+/// Makes that the row's vote again.
+pub(crate) fn bring_back(row: (u32, Address), depth: Depth, is_by_rolls_key: bool) {
+    if let Some(cast) = SET_ASIDE.get(&(row, depth)) {
+        CAST.insert(&row, &cast);
+        if is_by_rolls_key {
+            REPLACED.remove(&row);
+        }
+    }
+}
+
+pub(crate) fn tracker(row: (u32, Address), depth: Option<Depth>) -> Option<Digest> {
+    let cast = depth.map_or_else(|| CAST.get(&row), |depth| SET_ASIDE.get(&(row, depth)));
+    cast.map(|it| it.0.tracker)
 }
 
 /// A page of a ballot's votes by row, from the row after `after`.

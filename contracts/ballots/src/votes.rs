@@ -3,8 +3,8 @@
 //! Votes can reach the chain in any order. So each names the votes that its signer saw, and replaces
 //! no other of that key. A vote with a new key replaces any with the old, which may be a thief's.
 //!
-//! A vote does not count if the board says afterwards that its key was never that member's. Only what it has
-//! said by the ballot's end matters, since it could otherwise change a result that it has seen.
+//! A row's vote is the latest one whose key is that member's, by what the board has said when the ballot ends.
+//! What it says later does not matter, since it could otherwise change a result that it has seen.
 
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
@@ -13,12 +13,19 @@ use treasury_core::Added;
 use treasury_core::identity::Person;
 use treasury_core::layout::{DENIALS, KEY_STATEMENTS, Seat};
 
-use crate::REGISTER;
 use crate::roll::Roll;
+use crate::{REGISTER, secret};
 
 /// By the ballot's number and the member's address in its roll.
 #[collection]
 const VOTES: Map<(u32, Address), Vote> = Map::new(b'v');
+
+/// The votes that one with another key has replaced, the latest first. They count if that key proves to be another's.
+#[collection]
+const DISPLACED: Map<((u32, Address), Depth), Vote> = Map::new(b'-');
+
+/// The place of a vote in [`DISPLACED`]. It counts down.
+pub(crate) type Depth = u32;
 
 /// Stands for the choice of a vote that lists its marks.
 const LISTED: u8 = u8::MAX;
@@ -64,45 +71,58 @@ impl Vote {
         self.cast.0.is_none_or(|it| it.key_start == start)
             && self.key_end.0.is_none_or(|it| it == end)
     }
+}
 
-    /// Whether the board, by `until_ms`, has since denied that its key was that of the member in `seat`.
-    pub(crate) fn is_denied(&self, seat: &Seat, until_ms: u64) -> bool {
-        let number = REGISTER.link_of(seat).unwrap_or(seat.1.number());
-        let first = (number, (self.name().held_height, Address([0; 32])));
-        let mut is_theirs = true;
-        for ((of, (_, key)), (stated, time_ms)) in KEY_STATEMENTS.at(REGISTER.0).iter_from(&first) {
-            if of != number || time_ms > until_ms {
-                break;
-            } else if self.cast.0.is_some() && self.may_be_by(&key) {
-                is_theirs = stated;
-            }
-        }
-        !is_theirs
+/// Whether the key that `is_key` picks had ceased to be that of the member in `seat` at `time_ms`.
+pub(crate) fn is_disowned(seat: &Seat, is_key: &dyn Fn(&Address) -> bool, time_ms: u64) -> bool {
+    let number = REGISTER.link_of(seat).unwrap_or(seat.1.number());
+    let changes = KEY_STATEMENTS.at(REGISTER.0).iter_under(&number);
+    let own = changes.take_while(|(_, (_, ms))| *ms <= time_ms).filter(|it| is_key(&it.0.1.1));
+    own.last().is_some_and(|(_, (is_theirs, _))| !is_theirs)
+}
+
+/// The vote that counts for a row if the ballot ends at `end_ms`, and its depth if it was displaced.
+pub(crate) fn counted(roll: &Roll, seat: &Seat, end_ms: u64) -> Option<(Vote, Option<Depth>)> {
+    let counts = |vote: &Vote| {
+        vote.cast.0.is_none() || !is_disowned(seat, &|key| vote.may_be_by(key), end_ms)
+    };
+    let latest = of(roll, seat)?;
+    if counts(&latest) {
+        return Some((latest, None));
     }
+    let found = DISPLACED.iter_under(&(roll.ballot, seat.0)).find(|(_, vote)| counts(vote));
+    found.map(|((_, depth), vote)| (vote, Some(depth)))
 }
 
 fn ends_of(key: &Address) -> [[u8; 8]; 2] {
     [0, 3].map(|part| key.0.as_chunks().0[part])
 }
 
-/// The members of whom the board has denied a key since the block `height`. It may repeat one.
+/// The members who have ceased to own a key since the block `height`. It may repeat one.
 pub(crate) fn denied_since(height: u64) -> impl Iterator<Item = Person> {
     let denials = DENIALS.at(REGISTER.0).iter_from(&(height, 0));
     denials.map(|((_, number), id)| Person { number, id, address: None, is_followed: true })
 }
 
-/// Removes the votes that do not count from a ballot that opened at `height`, and ended at `ended_ms`.
-/// Gives their number.
-pub(crate) fn drop_denied(roll: &Roll, height: u64, ended_ms: u64) -> u64 {
+/// Leaves each row the vote that counts, in a ballot that opened at `height` and ended at `end_ms`. Gives the
+/// number of rows whose latest vote does not.
+pub(crate) fn drop_denied(roll: &Roll, height: u64, end_ms: u64) -> u64 {
     let mut struck = 0;
     for person in denied_since(height) {
-        if let Some(seat) = REGISTER.row_in(roll.register, &person).seat()
-            && of(roll, &seat).is_some_and(|it| it.is_denied(&seat, ended_ms))
-        {
-            VOTES.remove(&(roll.ballot, seat.0));
-            crate::secret::forget(roll.ballot, seat.0);
-            struck += 1;
+        let Some(seat) = REGISTER.row_in(roll.register, &person).seat() else { continue };
+        let row = (roll.ballot, seat.0);
+        match counted(roll, &seat, end_ms) {
+            Some((vote, Some(depth))) => {
+                VOTES.insert(&row, &vote);
+                secret::bring_back(row, depth, vote.may_be_by(&seat.0));
+            }
+            None if VOTES.contains(&row) => {
+                VOTES.remove(&row);
+                secret::forget(row);
+            }
+            _ => continue,
         }
+        struck += 1;
     }
     struck
 }
@@ -115,7 +135,7 @@ pub(crate) enum Replaces {
     Before(Option<u64>),
 }
 
-/// The vote that stands for a row of the roll.
+/// The latest vote for a row of the roll.
 pub(crate) fn of(roll: &Roll, (address, _): &Seat) -> Option<Vote> {
     VOTES.get(&(roll.ballot, *address))
 }
@@ -134,7 +154,13 @@ pub(crate) fn record(roll: &Roll, marks: Vec<u16>, replaces: Replaces) -> Seat {
     };
     let (voter, context, origin) = (roll.caller(), context(), origin());
     let [key_start, key_end] = ends_of(&context.caller);
-    let last = of(roll, &voter).filter(|it| it.may_be_by(&context.caller));
+    let mut last = of(roll, &voter);
+    if let Some(displaced) = last.take_if(|it| !it.may_be_by(&context.caller)) {
+        let row = (roll.ballot, voter.0);
+        let depth = DISPLACED.iter_under(&row).next().map_or(Depth::MAX, |(key, _)| key.1) - 1;
+        DISPLACED.insert(&(row, depth), &displaced);
+        secret::set_aside(row, depth);
+    }
     let last_ms = last.as_ref().and_then(|it| it.cast.0).map_or(0, |cast| cast.time_ms);
     let (may_replace, time_ms) = match replaces {
         Replaces::Named(nonces) => (last.is_none_or(|it| nonces.contains(&it.name().nonce)), 0),

@@ -10,6 +10,7 @@
 mod daily;
 mod links;
 mod members;
+mod owners;
 mod stated;
 
 use marrowgate_sdk::is_contract;

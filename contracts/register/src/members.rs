@@ -15,7 +15,7 @@ use treasury_core::layout::{
 };
 use treasury_core::{Added, Id};
 
-use crate::{REGISTER, links};
+use crate::{REGISTER, links, owners};
 
 pub(crate) const NOT_BY_SHEET: &str = "a sheet changes no id and no address: import one that keeps \
     them, and use `treasury rename`, `rekey` or `correct`";
@@ -135,6 +135,10 @@ impl Edit {
     ) {
         let key = key_of(id);
         require!(!ADDRESSES.contains(&key), "member {id} is already in the register");
+        // An import from before rules 4 prepaid no units for this.
+        if last.is_some() && self.counts.moves.0.is_some() {
+            owners::give(address, number, id);
+        }
         let came_ms = Added(last.filter(|last| last.number() != number).map(|_| self.time_ms));
         self.summary.members += 1;
         self.summary.total_shares += u128::from(shares);

@@ -6,34 +6,18 @@
 //! So the address is in use only while that correction stands. Afterwards it is retired again, and nobody's.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, Member, Payee, Stated, Who};
+use marrowgate_treasury_types::{Cause, LEAVER_LOST_KEY, Member, NOBODY, Payee, Stated, Who};
 use treasury_core::layout::{
-    ADDRESSES, DENIALS, Departure, FORMER, HOLDINGS, Holding, KEY_STATEMENTS, LATEST, LOST_KEYS,
-    MOVED_FROM, MOVES, RENAMES, STATED, key_of,
+    ADDRESSES, Departure, FORMER, HOLDINGS, Holding, LATEST, LOST_KEYS, MOVED_FROM, MOVES, RENAMES,
+    STATED, key_of,
 };
 use treasury_core::{Added, Id};
 
-use crate::REGISTER;
 use crate::members::{Edit, check_id, find, hand_over, stored_id};
+use crate::{REGISTER, owners};
 
 /// How many rows may wait in one call. They are kept in its memory.
 const MAX_WAITING: usize = 2_000;
-
-/// By a key that the board has given to a member: whose lost key it was, or who had left with it.
-#[collection]
-const TAKEN: Map<Address, Taken> = Map::new(b'N');
-
-/// By a key: the number and the id of the member whose lost key the board last called it.
-#[collection]
-const LOSERS: Map<Address, (u64, Id)> = Map::new(b'+');
-
-/// Their votes with the key are void only while the statement that took it stands.
-#[data]
-struct Taken {
-    from: u64,
-    id: Id,
-    by: u64,
-}
 
 impl Edit {
     pub(crate) fn rename(&mut self, id: &str, new_id: &str) {
@@ -55,27 +39,26 @@ impl Edit {
             self.vacate(&from, &holding, Cause::Moved);
             self.note_move(number, from, to);
             succeed(number, from, to);
-            affirm_key(to, number);
             self.seat((to, last), holding.id, number, holding.shares);
         }
     }
 
     pub(crate) fn lose(id: &str, lost: Address) {
-        let present =
-            if let Payee::At(address) = REGISTER.payee(id) { Some(address) } else { None };
-        let owner = present.and_then(|it| REGISTER.owner_of(&it));
-        let (number, row) = owner.unwrap_or_else(|| fail!("member {id} is not in the register"));
+        let known = REGISTER.identity(&Who::Id(id.into())).filter(|it| !it.is_unknown);
+        let number = known.unwrap_or_else(|| fail!("member {id} is not in the register")).number;
+        // A leaver may have no address, and the key's cash-outs then wait.
+        let successor = if let Payee::At(address) = REGISTER.payee(id) { address } else { NOBODY };
         require!(
-            lost != row.address && !HOLDINGS.contains(&lost),
+            !HOLDINGS.contains(&lost),
             "this address is still in a row: give that member another first"
         );
+        require!(lost != successor, "member {id} left with this address. {LEAVER_LOST_KEY}");
         let last = FORMER.get(&lost).or_fail("no member has ever had this address");
-        give_key(lost, number);
-        LOSERS.insert(&lost, &(number, stored_id(id)));
+        owners::give(lost, number, stored_id(id));
         if !last.cause.retires() {
             FORMER.insert(&lost, &Departure { cause: Cause::Moved, ..last });
         }
-        succeed(number, lost, row.address);
+        succeed(number, lost, successor);
     }
 
     pub(crate) fn correct(&mut self, id: &str, to: Address) {
@@ -85,11 +68,7 @@ impl Edit {
             note_corrected(&to, false);
             return;
         }
-        give_key(to, number);
-        deny_key(from, number, &holding.id);
-        if let Some(taken) = TAKEN.get(&from).filter(|it| it.by == number) {
-            affirm_key(from, taken.from);
-        }
+        owners::take_back(from, number);
         note_corrected(&to, REGISTER.is_retired(&to));
         let cause = if note_corrected(&from, false) { Cause::Moved } else { Cause::Removed };
         // A correction may have taken the address from a leaver, who then has it again.
@@ -165,6 +144,7 @@ impl Edit {
         if let Some(last) = FORMER.get(&address).filter(|it| it.cause.retires())
             && STATED.get(&address) == Some(Stated::BroughtBack)
         {
+            owners::give(address, holding.number(), holding.id);
             hand_over(&address, self.time_ms, &last);
             FORMER.remove(&address);
         }
@@ -206,39 +186,4 @@ fn note_corrected(address: &Address, is_retired: bool) -> bool {
     let was_retired = is_retired || STATED.get(address) == Some(Stated::BroughtBack);
     STATED.insert(address, if was_retired { &Stated::BroughtBack } else { &Stated::Corrected });
     was_retired
-}
-
-/// Notes that `key` is or was that of the member with `number`, and so not another's lost key, nor a leaver's.
-fn give_key(key: Address, number: u64) {
-    let is_owner = |last: &Departure| match last.cause() {
-        Cause::Left => HOLDINGS.get(&key).is_none_or(|it| it.number() != last.number()),
-        _ => REGISTER.loser_of(&key) == Some(last.number()),
-    };
-    let owner = FORMER.get(&key).filter(is_owner).map(|it| (it.number(), it.id));
-    let owner =
-        owner.or_else(|| LOSERS.get(&key).filter(|it| REGISTER.loser_of(&key) == Some(it.0)));
-    match owner.or_else(|| TAKEN.get(&key).map(|it| (it.from, it.id))) {
-        Some((from, id)) if from != number => {
-            deny_key(key, from, &id);
-            TAKEN.insert(&key, &Taken { from, id, by: number });
-        }
-        Some(_) => TAKEN.remove(&key),
-        None => {}
-    }
-    affirm_key(key, number);
-}
-
-/// Notes that `key` is or was that of the member with `number`, which matters only after a denial.
-fn affirm_key(key: Address, number: u64) {
-    if KEY_STATEMENTS.iter_under(&number).next().is_some() {
-        let context = context();
-        KEY_STATEMENTS.insert(&(number, (context.height, key)), &(true, context.time_ms));
-    }
-}
-
-/// Notes that `key` never was that of the member with `number`, which ends their votes with it.
-fn deny_key(key: Address, number: u64, id: &Id) {
-    let context = context();
-    KEY_STATEMENTS.insert(&(number, (context.height, key)), &(false, context.time_ms));
-    DENIALS.insert(&(context.height, number), id);
 }

@@ -48,11 +48,11 @@ pub const STATED: Map<Address, Stated> = Map::new(b'J');
 /// By number: the addresses that have ever been stated as a member's lost keys.
 #[collection]
 pub const LOST_KEYS: Map<(u64, Address), ()> = Map::new(b'm');
-/// By a member's number, a height and a key: whether the board said in that block that the key is theirs, and
-/// the block's time. Only a member of whom it has ever denied a key has entries.
+/// By a member's number, a height and a key: whether the key became theirs in that block or ceased to be, and
+/// the block's time. Only a member who has ever ceased to own a key has entries.
 #[collection]
 pub const KEY_STATEMENTS: Map<(u64, (u64, Address)), (bool, u64)> = Map::new(b'-');
-/// By a height and a number: an id of the member of whom the board denied a key in that block.
+/// By a height and a number: an id of the member who ceased to own a key in that block.
 #[collection]
 pub const DENIALS: Map<(u64, u64), Id> = Map::new(b'.');
 /// Stands for the revisions to come.

@@ -4,6 +4,10 @@ use marrowgate_sdk::prelude::*;
 
 use crate::{Batch, CashOutTerms, Digest, Import, Officers, Role, ShareTransfer};
 
+/// In the refusals that a leaver's lost key meets.
+pub const LEAVER_LOST_KEY: &str = "If a leaver has lost their key, bring them back with `treasury \
+    readmit --shares 0`, give them a new one with `treasury rekey`, and remove them again";
+
 /// The most changes in one [`RegisterAction::Amend`]. More go in an import.
 pub const MAX_AMENDMENTS: usize = 32;
 

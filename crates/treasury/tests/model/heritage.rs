@@ -130,7 +130,7 @@ impl Story {
         }
         self.log.push(format!("{changes:?}"));
         self.chain.amend(&changes);
-        assert!(self.register.restate(&changes, 0));
+        assert!(self.register.restate(&changes));
     }
 
     /// Takes a member out, and leaves the register half loaded, perhaps until the next release.

@@ -13,6 +13,7 @@ mod refunds;
 mod register;
 mod story;
 mod terms;
+mod voters;
 mod world;
 
 use std::collections::BTreeSet;

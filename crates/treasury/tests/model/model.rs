@@ -94,6 +94,8 @@ pub(crate) struct Ballots {
 pub(crate) struct Ballot {
     pub(crate) roll: BTreeMap<Person, Member>,
     pub(crate) votes: BTreeMap<Person, Vote>,
+    /// The votes that another key's has replaced since the upgrade, in order.
+    displaced: Vec<(Person, Vote)>,
     closes_ms: Option<u64>,
     is_closed: bool,
     is_tallied: bool,
@@ -109,7 +111,6 @@ pub(crate) struct Vote {
     key: Option<Address>,
     nonce: u64,
     cast_ms: u64,
-    held_ms: u64,
     pub(crate) marks: Vec<u16>,
 }
 
@@ -154,13 +155,14 @@ impl Ballot {
         self.is_tallied.then_some(shares)
     }
 
-    /// A person's vote, unless the board has said between it and the ballot's end that its key was never theirs.
+    /// A person's latest vote with a key that is theirs at the ballot's end.
     pub(crate) fn vote_of(&self, person: Person, register: &Register) -> Option<&Vote> {
         let end_ms = self.closes_ms.unwrap_or(u64::MAX);
-        let is_denied = |it: &Vote| {
-            it.key.is_some_and(|key| register.has_denied(person, key, it.held_ms..=end_ms))
+        let counts = |it: &&Vote| {
+            self.is_tallied || it.key.is_none_or(|key| !register.is_disowned(person, key, end_ms))
         };
-        self.votes.get(&person).filter(|it| self.is_tallied || !is_denied(it))
+        let displaced = self.displaced.iter().rev().filter(|it| it.0 == person).map(|it| &it.1);
+        [self.votes.get(&person)?].into_iter().chain(displaced).find(counts)
     }
 
     fn close(&mut self, now_ms: u64) {
@@ -328,13 +330,15 @@ impl Model {
         })
     }
 
-    pub(crate) fn finish_import(&mut self, sheet: &[Member]) {
+    pub(crate) fn finish_import(&mut self, sheet: &[Member], now_ms: u64) {
         let before = Vec::from_iter(self.register.members.values().skip(BYSTANDERS).cloned());
         let gone = before.iter().filter(|row| !sheet.contains(row));
         for row in gone.chain(sheet[BYSTANDERS..].iter().filter(|row| !before.contains(row))) {
             self.note_change(&row.id);
         }
+        let before = self.register.clone();
         self.register.import(sheet);
+        self.register.note_owners(&before, now_ms);
         (self.is_half_loaded, self.revision) = (false, self.revision + 1);
     }
 
@@ -442,7 +446,8 @@ impl Model {
                     ballot.is_tallied || *cancels == self.ballots.approvals.cancels.len() as u64;
                 require(stands, Rule::LapsesWithCancel)?;
                 let cast = ballot.clone();
-                ballot.votes.retain(|&it, _| cast.vote_of(it, &self.register).is_some());
+                let counted = |&it| Some((it, cast.vote_of(it, &self.register)?.clone()));
+                ballot.votes = cast.votes.keys().filter_map(counted).collect();
                 (ballot.is_closed, ballot.is_tallied) = (true, true);
                 // A slate's counts are too many for a receipt, so only a view has them.
                 Ok(match ballot.rules.slate {
@@ -694,7 +699,7 @@ impl Model {
             done.remove(done.iter().rposition(|it| matches!(it, Act::Import { .. })).unwrap());
         }
         self.approvals(act.part()).done.push(act.clone());
-        let has_record = record.is_some();
+        let (has_record, before) = (record.is_some(), self.register.clone());
         let members = record.unwrap_or_else(|| self.register.members.clone());
         match act {
             Act::Pay(order) => {
@@ -729,6 +734,7 @@ impl Model {
                 let ballot = Ballot {
                     roll: members,
                     votes: BTreeMap::new(),
+                    displaced: Vec::new(),
                     closes_ms: *closes_ms,
                     is_closed: false,
                     is_tallied: false,
@@ -748,21 +754,16 @@ impl Model {
                 )?;
                 require(self.register.relocate(id, *to, back_from.is_some()), Rule::AddressIsFree)?;
                 if present != Some(*to) {
-                    self.register.affirm(id, *to, at.now_ms);
                     self.note_change(id);
                 }
                 self.revision += 1;
             }
             Act::Restate(changes) => {
                 require(!self.is_half_loaded, Rule::HalfLoaded)?;
-                let before = self.register.members.clone();
-                require(self.register.restate(changes, at.now_ms), Rule::AddressIsFree)?;
-                for (old, new) in
-                    before.into_values().zip(self.register.members.clone().into_values())
-                {
-                    if old != new {
-                        [old.id, new.id].iter().for_each(|id| self.note_change(id));
-                    }
+                require(self.register.restate(changes), Rule::AddressIsFree)?;
+                let rows = before.members.values().zip(self.register.members.clone().into_values());
+                for (old, new) in rows.filter(|(old, new)| *old != new) {
+                    [&old.id, &new.id].into_iter().for_each(|id| self.note_change(id));
                 }
                 self.revision += 1;
             }
@@ -789,6 +790,7 @@ impl Model {
                 (self.officers, self.term) = (officers.clone(), self.term + 1)
             }
         }
+        self.register.note_owners(&before, at.now_ms);
         Ok(())
     }
 
@@ -897,6 +899,8 @@ impl Model {
         let present = self.register.voters(key).filter(|_| is_still_theirs);
         let mut voters = owner.into_iter().chain(present);
         let voter = voters.find(|it| ballot.roll.contains_key(it)).ok_or(refusal)?;
+        let is_theirs = Some(voter) == owner || !self.register.is_disowned(voter, key, at.held_ms);
+        require(is_theirs, refusal)?;
         let last = ballot.votes.get(&voter).filter(|it| it.key.is_none_or(|it| it == key));
         let is_late = at.held_ms > self.upgraded_ms;
         let (replaces, cast_ms) = match replaces {
@@ -909,10 +913,10 @@ impl Model {
             }
         };
         require(replaces, Rule::LatestVoteStands)?;
-        ballot.votes.insert(
-            voter,
-            Vote { key: Some(key), nonce: at.nonce, cast_ms, held_ms: at.held_ms, marks },
-        );
+        let displaced = ballot.votes.get(&voter).filter(|_| last.is_none());
+        let displaced = displaced.filter(|_| !self.register.is_earlier_release);
+        ballot.displaced.extend(displaced.map(|it| (voter, it.clone())));
+        ballot.votes.insert(voter, Vote { key: Some(key), nonce: at.nonce, cast_ms, marks });
         Ok((Verdict::Done, if is_retired { Rule::VoteHeldBeforeMove } else { Rule::VoteCounts }))
     }
 }

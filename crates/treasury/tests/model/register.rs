@@ -1,7 +1,6 @@
 //! The model's members, after "Members" and "The sheet" in docs/reference/treasury.md.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use marrowgate_treasury::{Change, Member};
 use marrowgate_types::Address;
@@ -28,10 +27,10 @@ pub(crate) struct Register {
     displaced: BTreeMap<Address, Person>,
     /// The retired addresses to which a row has been corrected.
     once_retired: BTreeSet<Address>,
-    /// From whom a correction has taken each lost key or leaver's key, and for whom.
-    taken: BTreeMap<Address, (Person, Person)>,
-    /// When the board said whether a key is a person's, in order.
-    statements: Vec<(u64, Person, Address, bool)>,
+    /// Those to whom each key was given and not corrected away since. The last one owns it.
+    claims: BTreeMap<Address, Vec<Person>>,
+    /// When the owner of a key changed, from whom and to whom, in order.
+    changes_of_owner: Vec<(u64, Address, [Option<Person>; 2])>,
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
     /// Everyone who has left, in order.
@@ -81,7 +80,7 @@ impl Register {
     }
 
     /// Whether the changes were made. They all are, or none.
-    pub(crate) fn restate(&mut self, changes: &[Change], now_ms: u64) -> bool {
+    pub(crate) fn restate(&mut self, changes: &[Change]) -> bool {
         let (mut next, mut rows) = (self.clone(), Vec::new());
         for change in changes {
             let (Change::Rename { id, .. } | Change::Correct { id, .. }) = change else {
@@ -103,26 +102,7 @@ impl Register {
                     } else if self.once_retired.contains(&old.address) {
                         next.retired.insert(old.address, Retired::ByMove);
                     }
-                    let is_lost = self.retired.contains_key(&address)
-                        && (self.successors.contains_key(&address)
-                            || !self.once_retired.contains(&address));
-                    let loser = self.holder_of(address).filter(|_| is_lost);
-                    let leaver = [self.owner_of(address), self.displaced.get(&address).copied()]
-                        .into_iter()
-                        .flatten()
-                        .find(|it| self.leavers.contains_key(it));
-                    let earlier = next.taken.remove(&address).map(|it| it.0);
-                    if let Some(other) = loser.or(leaver).or(earlier).filter(|&it| it != person) {
-                        next.statements.push((now_ms, other, address, false));
-                        next.taken.insert(address, (other, person));
-                    }
-                    let undone = next
-                        .taken
-                        .get(&old.address)
-                        .filter(|it| it.1 == person && old.address != address);
-                    next.statements.extend(undone.map(|it| (now_ms, it.0, old.address, true)));
-                    next.statements.push((now_ms, person, old.address, false));
-                    next.statements.push((now_ms, person, address, true));
+                    next.claims.entry(old.address).or_default().retain(|&it| it != person);
                     (person, Member { address, ..old })
                 }
                 _ => unreachable!(),
@@ -141,15 +121,19 @@ impl Register {
         true
     }
 
-    /// Notes that the board has given `key` to the member with this id.
-    pub(crate) fn affirm(&mut self, id: &str, key: Address, now_ms: u64) {
-        self.statements.extend(self.with_id(id).map(|it| (now_ms, it, key, true)));
+    /// Notes each key whose owner is another than `before`.
+    pub(crate) fn note_owners(&mut self, before: &Self, now_ms: u64) {
+        for key in self.claims.keys().filter(|_| !self.is_earlier_release) {
+            let owners = [before, self].map(|it| it.claims.get(key)?.last().copied());
+            self.changes_of_owner
+                .extend((owners[0] != owners[1]).then_some((now_ms, *key, owners)));
+        }
     }
 
-    /// Whether the last that the board said of `key` and `person` in that time is that it was never theirs.
-    pub(crate) fn has_denied(&self, person: Person, key: Address, ms: RangeInclusive<u64>) -> bool {
-        let mut all = self.statements.iter();
-        all.rfind(|it| (it.1, it.2) == (person, key) && ms.contains(&it.0)).is_some_and(|it| !it.3)
+    /// Whether `key` had ceased to be `person`'s at that time.
+    pub(crate) fn is_disowned(&self, person: Person, key: Address, ms: u64) -> bool {
+        let mut changes = self.changes_of_owner.iter().filter(|it| it.0 <= ms && it.1 == key);
+        changes.rfind(|it| it.2.contains(&Some(person))).is_some_and(|it| it.2[0] == Some(person))
     }
 
     /// Whether the present release refuses a sheet, since it changes an id or an address.
@@ -353,6 +337,7 @@ impl Register {
         self.leavers.remove(&person);
         self.ids.insert((person, row.id.clone()));
         self.holders.insert(row.address, person);
+        self.claims.entry(row.address).or_default().push(person);
         self.members.insert(person, row);
     }
 }

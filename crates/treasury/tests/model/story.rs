@@ -552,7 +552,8 @@ impl Story {
         }
         self.world.block()?;
         self.world.log.push(format!("loaded {:?}", &sheet[BYSTANDERS..]));
-        self.world.model.finish_import(sheet);
+        let now_ms = self.world.chain.sandbox.state().time().0;
+        self.world.model.finish_import(sheet, now_ms);
         Ok(())
     }
 

@@ -350,6 +350,12 @@ impl World {
         }
         let has_waited = now_ms > open.at.held_ms;
         if open.judged.is_none() && !matches!(receipt.status, Status::Waiting(_)) {
+            // A long correction may have ended at the start of the block that holds a vote.
+            if let Request::Vote { owner, .. } = &mut open.request
+                && !has_waited
+            {
+                *owner = self.model.register.owner_of(open.at.sender);
+            }
             // A call that is let out of its line may see the time of the block before.
             let now_ms =
                 if has_waited && receipt.failure().is_none() { now_ms - SLOT_MS } else { now_ms };
@@ -617,7 +623,10 @@ impl World {
                     Who::Id(_) => vec![person],
                     // The first release retired a leaver's key if their id came back.
                     Who::Address(key) if register.retired.contains_key(&key) => Vec::new(),
-                    Who::Address(key) => register.voters(key).collect(),
+                    Who::Address(key) => register
+                        .voters(key)
+                        .filter(|&it| !register.is_disowned(it, key, u64::MAX))
+                        .collect(),
                 };
                 let may_be_unknown = |&it: &Person| self.may_be_unknown(it, ballot.roll.get(&it));
                 // A key votes for the first who has a row, so nobody after a sure one matters.

@@ -218,6 +218,29 @@ fn a_trustee_must_know_if_the_board_has_struck_out_votes_or_had_half_cast_anew()
 }
 
 #[test]
+fn a_sealed_vote_comes_back_if_the_key_that_replaced_it_was_anothers() {
+    let (all, choices) = (members(3, 8), 40);
+    let mut it = Election::with_key(&all, 2, 2);
+    it.open(choices, BY_MEMBER, 1);
+    let (ballots, who) = (it.chain.treasury.ballots, Who::Id(all[0].id.clone()));
+    let tracker = |it: &Election| it.chain.view::<Option<[u8; 32]>>(ballots, "tracker", (ID, &who));
+    all.iter().for_each(|member| it.vote(member.address, &[1]));
+    let own = tracker(&it);
+    it.chain.amend(&[correct(&all[0].id, STRANGER)]);
+    it.vote(STRANGER, &[0]);
+    assert_ne!(tracker(&it), own);
+    it.chain.amend(&[correct(&all[0].id, all[0].address)]);
+    assert_eq!(tracker(&it), own);
+    it.close_and_tally();
+    it.known_affected = Some(1);
+    (0..2).for_each(|at| it.decrypt(at));
+    it.chain.run::<()>(trustee(0), it.totals_call());
+    let sealed = it.record().check().unwrap().sealed().clone();
+    assert_eq!((tracker(&it), sealed.struck, sealed.replaced), (own, 1, 0));
+    assert_eq!(it.result().unwrap().1.chosen, [1]);
+}
+
+#[test]
 fn the_largest_ballots_fit_what_their_calls_prepay() {
     let all =
         Vec::from_iter((0..46).map(|at| member(&format!("{at:064}"), Sandbox::user(at), 2 + at)));

@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_treasury::{
     Ballot, BatchPlan, CashOut, CashOutStage, Cause, Change, HAS_NO_OWNER, Identity,
-    MAX_AMENDMENTS, MAX_BATCH_CHANGES, Member, NOBODY, NewAccounts, Payee, RegisterAction, Stated,
-    Who, account_number, check_payable, sheet, units,
+    LEAVER_LOST_KEY, MAX_AMENDMENTS, MAX_BATCH_CHANGES, Member, NOBODY, NewAccounts, Payee,
+    RegisterAction, Stated, Who, account_number, check_payable, sheet, units,
 };
 use marrowgate_types::Address;
 
@@ -275,10 +275,16 @@ impl Planner<'_> {
             let missing = || format!("nothing was sent: member {name} is not in the register");
             let Identity { number, id, member, .. } = identity.with_context(missing)?;
             let member = match member {
-                None if self.reason == Reason::Lose => self.leaver(number, id).await?,
+                None if self.reason == Reason::Lose => Some(self.leaver(number, id).await?),
                 member => member,
             };
-            let member = member.with_context(missing)?;
+            let member = member.with_context(|| match self.reason {
+                Reason::Rename => format!(
+                    "{}: `treasury readmit --as` brings a leaver back under another id",
+                    missing()
+                ),
+                _ => format!("{}, since they have left. {LEAVER_LOST_KEY}", missing()),
+            })?;
             ensure!(
                 named.insert(number) || self.reason == Reason::Lose,
                 "nothing was sent: member {:?} is named twice",
@@ -321,17 +327,18 @@ impl Planner<'_> {
         Ok(())
     }
 
-    async fn leaver(&self, number: u64, id: String) -> anyhow::Result<Option<Member>> {
+    async fn leaver(&self, number: u64, id: String) -> anyhow::Result<Member> {
         let latest = self.books.reader.identity(&Who::Id(id.clone())).await?;
         ensure!(
             latest.is_some_and(|it| it.number == number),
             "nothing was sent: that member has left, and their id has since been another's. Bring them back \
              first, with `treasury readmit`, their address and a free id as --as"
         );
-        Ok(match self.books.reader.each_payee(&[&id]).await?[..] {
-            [Payee::At(address)] => Some(Member { id, address, shares: 0 }),
-            _ => None,
-        })
+        let address = match self.books.reader.each_payee(&[&id]).await?[..] {
+            [Payee::At(address)] => address,
+            _ => NOBODY,
+        };
+        Ok(Member { id, address, shares: 0 })
     }
 
     /// What gives `member` the id or the address `new`, unless they have it.
