@@ -139,10 +139,9 @@ pub(crate) fn tally(ballot: u32, opening: &Opening, mut sealed: SealedTally) {
     };
     let mut waiting = 0;
     for ((_, row), (CastVote { tracker, shares, .. }, points)) in CAST.iter_under(&ballot) {
-        let weight = opening.weight(shares);
-        sealed.count(&row, &tracker, shares, weight);
+        sealed.count(&row, &tracker, shares, opening);
         waiting += 1;
-        let factor = factor_of(weight);
+        let factor = factor_of(opening.weight(shares));
         for (column, point) in columns.iter_mut().zip(points.as_chunks().0) {
             column[waiting] = [factor, *point];
         }

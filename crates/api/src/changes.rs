@@ -89,6 +89,13 @@ pub struct DecidedChange {
     /// The first block that is run under it, or null while it has yet to take effect.
     #[schema(value_type = Option<u64>)]
     pub first_height: Option<Height>,
+    /// The timeline that it began, if it is a restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub timeline: Option<Timeline>,
+    /// Whether that restart declared that final blocks may be lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub declares_loss: bool,
 }
 
 /// A change that has yet to be decided.

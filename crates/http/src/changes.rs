@@ -2,7 +2,7 @@
 
 use marrowgate_api::{ChainInfo, DecidedChange, HandoverProof, ProposalInfo, Seat};
 use marrowgate_ledger::{Proposal, State};
-use marrowgate_types::{Epoch, Hash};
+use marrowgate_types::{Epoch, Handover, Hash, Restart};
 
 use super::App;
 use super::reply::{Reply, json};
@@ -26,11 +26,15 @@ fn chain_info(state: &State) -> Reply<ChainInfo> {
     for epoch in 1..=number + 1 {
         let begun = state.epochs().all().get(epoch as usize);
         let restart = begun.filter(|it| it.committee.is_restart()).map(|it| it.committee.hash());
+        let handover = restart.map(|_| state.handover(epoch)).transpose()?.flatten();
+        let begins = handover.as_ref().and_then(Handover::restart);
         changes.extend(state.decision(epoch)?.map(|decision| DecidedChange {
             proposal: restart.unwrap_or_else(|| decision.change.id(committee.chain(), epoch - 1)),
             epoch,
             change: decision.change,
             first_height: begun.map(|it| it.first_height),
+            timeline: begins.map(Restart::timeline),
+            declares_loss: begins.is_some_and(|it| it.sound.is_empty()),
         }));
     }
     let seats = committee.ids().zip(committee.names()).zip(committee.keys());

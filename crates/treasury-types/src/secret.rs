@@ -173,7 +173,7 @@ pub struct CastVote {
 pub struct SealedTally {
     /// The ballot's context, hashed with each vote in turn.
     pub votes: Digest,
-    /// Who voted or abstained.
+    /// Who voted or abstained. Their shares are 0 unless they count, since two such sums could show one member's.
     pub turnout: Count,
     /// What their votes weigh together.
     pub weight: u64,
@@ -211,13 +211,15 @@ impl SealedTally {
     }
 
     /// Counts a vote in all but the sums. Votes must come in the order of their rows.
-    pub fn count(&mut self, row: &Address, tracker: &Digest, shares: u64, weight: u64) {
+    pub fn count(&mut self, row: &Address, tracker: &Digest, shares: u64, opening: &Opening) {
         let mut words = [self.votes, row.0, *tracker, [0; 32]];
         words[3][..8].copy_from_slice(&shares.to_le_bytes());
         self.votes = hash(words.as_flattened());
         self.turnout.members += 1;
-        self.turnout.shares += u128::from(shares);
-        self.weight = self.weight.saturating_add(weight);
+        if opening.rules.by_shares {
+            self.turnout.shares += u128::from(shares);
+        }
+        self.weight = self.weight.saturating_add(opening.weight(shares));
     }
 
     /// What the trustees' shares are bound to. It is the fingerprint of the ballot and its votes.

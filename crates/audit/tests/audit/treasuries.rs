@@ -19,14 +19,14 @@ const FOLDERS: [&str; 6] = [
     "ledger/src/migrate/to_rules_5",
     "treasury/wasm",
 ];
-const PRESENT: usize = FOLDERS.len() - 1;
+pub(crate) const PRESENT: usize = FOLDERS.len() - 1;
 
 fn code(release: usize, part: &str) -> Vec<u8> {
     std::fs::read(format!("../{}/{part}.wasm", FOLDERS[release])).unwrap()
 }
 
 /// A treasury of one release on a chain with these rules, and a call that pays its dividend.
-fn treasury_of(release: usize, rules: Rules) -> (Audited, Treasury, Action) {
+pub(crate) fn treasury_of(release: usize, rules: Rules) -> (Audited, Treasury, Action) {
     let mut chain = Sandbox::under_first_rules(Params::default());
     chain.go_on_under(rules);
     let mut parts = ["register", "fund", "ballots"].into_iter();
@@ -72,7 +72,7 @@ fn upgrade(contract: Address, old: &[u8], new: &[u8]) -> Action {
 }
 
 /// Audits the blocks in which these all succeed, and requires that nothing is found.
-fn pass(audited: &mut Audited, actions: Vec<Action>) {
+pub(crate) fn pass(audited: &mut Audited, actions: Vec<Action>) {
     let sent =
         Vec::from_iter(actions.into_iter().map(|it| audited.sandbox.transaction(FAUCET, it)));
     assert_eq!(audited.block_of(&sent, |_, _| ()), []);

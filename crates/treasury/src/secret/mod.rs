@@ -3,6 +3,7 @@
 mod fetch;
 mod record;
 mod record_file;
+mod timeline;
 mod trustee;
 mod trustee_file;
 
@@ -18,6 +19,7 @@ use marrowgate_types::{Address, Call, Hash};
 pub use self::fetch::{fetch_head, fetch_votes};
 pub use self::record::{Anchors, BadRecord, Checker, Head, RecordedVote, Verified};
 pub use self::record_file::{RecordReader, RecordWriter};
+pub use self::timeline::Origin;
 pub use self::trustee::{Trustee, check_code, totals_call};
 pub use self::trustee_file::TrusteeFile;
 use crate::calls::call;
@@ -61,6 +63,12 @@ pub enum SecretError {
          votes. Either the node lies or the chain was rolled back: tell the board"
     )]
     AnsweredOtherwise(&'static str),
+    #[error(
+        "nothing was sent: the chain has been restarted with a loss since this meeting's key was made, so a \
+         new tally under it could expose members' votes. The board must appoint trustees under a new id, and \
+         hold again any ballot that has no result"
+    )]
+    KeyEnded,
     #[error(
         "the contract {0} runs or has run code that this program does not know as released, which could \
          make you expose members' votes: take no part, and tell the board"

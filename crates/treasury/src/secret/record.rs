@@ -8,13 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_ballot::keygen::{self, BadKeygen};
 use marrowgate_ballot::opening::{Native, shares_hold, totals_hold};
 use marrowgate_ballot::{Sums, vote};
-use marrowgate_client::api::EntryProof;
+use marrowgate_client::api::{EntryProof, HandoverProof};
 use marrowgate_client::{Trusted, final_committees, proven_entry};
 use marrowgate_treasury_types::SEALED_PREFIX;
 use marrowgate_types::{Address, ChainId, Hash, Untrusted, check_trust, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::timeline::made_on;
 use super::trustee::{bound, confirmation, parts};
 use super::{Opening, Panel, SealedTally, SecretBallot, terms};
 use crate::{BallotResult, Digest, Part, SlatePlan, Tally};
@@ -179,7 +180,12 @@ impl Checker {
         if slate != opening.rules.slate || opening.choices() > vote::MAX_CHOICES.into() {
             return Err(BadRecord::Candidates);
         }
-        let panel = bound(head.chain, *ballots, &head.panel);
+        let timelines = anchors.tally.handovers.iter().filter_map(|it| match it {
+            HandoverProof::Restart { timeline, .. } => *timeline,
+            HandoverProof::Final { .. } => None,
+        });
+        let own = made_on(timelines, (head.chain, *ballots), &head.panel, &head.commitments);
+        let panel = bound(own.unwrap_or_default().signed_as(head.chain), *ballots, &head.panel);
         let confirmed = confirmation(&panel, &head.commitments).map_err(BadRecord::Keygen)?;
         let (context, sums) =
             (opening.context(ballots, &confirmed[0]), Sums::new(opening.choices() as u8));
@@ -233,7 +239,7 @@ impl Checker {
         }
         let mut own = SealedTally::new(self.verified.secret.context);
         for (row, tracker, shares) in &self.votes {
-            own.count(row, &tracker.0, *shares, head.opening.weight(*shares));
+            own.count(row, &tracker.0, *shares, &head.opening);
         }
         if (own.votes, own.turnout, own.weight) != (sealed.votes, sealed.turnout, sealed.weight) {
             return Err(BadRecord::Votes);

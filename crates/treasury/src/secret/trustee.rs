@@ -5,11 +5,11 @@ use marrowgate_ballot::opening::Part as Share;
 use marrowgate_ballot::search;
 use marrowgate_types::{Address, Call, ChainId, Hash, SecretKey, encode};
 
-use super::{Meeting, Panel, Round, SealedTally, SecretError, TrusteeFile, Verified};
+use super::{Meeting, Origin, Panel, Round, SealedTally, SecretError, TrusteeFile, Verified};
 use crate::calls::call;
 use crate::{Digest, Part, Reader, Treasury, units};
 
-/// A panel as its key knows it. Its messages fit no other chain, treasury or meeting.
+/// A panel as its key knows it. Its messages fit no other timeline, treasury or meeting.
 pub(super) fn bound(chain: ChainId, ballots: Address, panel: &Panel) -> keygen::Panel {
     let context = Hash::of(&encode(&("marrowgate trustees 1", chain, ballots, panel))).0;
     let trustees = panel.trustees.len().try_into().unwrap_or(u8::MAX);
@@ -53,7 +53,7 @@ pub struct Trustee {
 }
 
 impl Trustee {
-    /// The trustee who has this key. `open` gives their file, from a name that no other meeting has and
+    /// The trustee who has this key. `chain` is the meeting's [`Origin::signed_as`]. `open` gives their file, from a name that no other meeting has and
     /// whether they may still make a new one.
     pub fn new(
         (chain, treasury): (ChainId, Treasury),
@@ -114,11 +114,11 @@ impl Trustee {
         Ok(Some((round, call(self.treasury.ballots, "trustee_post", &input, units::PROPOSAL))))
     }
 
-    /// Their shares of a tally whose record they have checked. They give none of any other tally of that ballot,
-    /// and none unless they know how many votes were [affected](SealedTally::affected_votes).
+    /// Their shares of a tally whose record they have checked. They give none of any other tally of that ballot, no new
+    /// ones once the key has [ended](Origin::has_ended), and none unless they know how many votes were [affected](SealedTally::affected_votes).
     pub fn shares_call(
         &mut self,
-        meeting: &Meeting,
+        (meeting, origin): (&Meeting, Origin),
         tally: &Verified,
         known_affected: Option<u64>,
     ) -> Result<Call, SecretError> {
@@ -140,6 +140,9 @@ impl Trustee {
         let shares = self.secrets.key_share(commitments, deals)?.decrypt(&statement, sealed.sums());
         let shares = shares.expect("the sums of a checked record are points");
         let ballot = Hash::of(&encode(&(self.panel.context, id)));
+        if self.own_file.answer_to(&ballot.0).is_none() {
+            origin.require_current()?;
+        }
         self.own_file.answer_once("tally of this ballot", &ballot.0, Hash(statement))?;
         let max_units = units::decryption(sealed.sums().len());
         Ok(call(self.treasury.ballots, "post_shares", &(id, shares), max_units))

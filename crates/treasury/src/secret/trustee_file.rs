@@ -78,6 +78,12 @@ impl TrusteeFile {
         Hash::of(&encode(&(SALT, key.seed(), self.lines[0].1))).0
     }
 
+    /// What the `subject` was shown as, if the trustee has answered it.
+    pub(super) fn answer_to(&self, subject: &Digest) -> Option<Hash> {
+        let subject = Hash(*subject).to_string();
+        self.lines.iter().find(|(name, _)| *name == subject).map(|it| it.1)
+    }
+
     /// Notes that the trustee answers the `subject` as it is `shown`, unless they have answered it as another.
     pub(super) fn answer_once(
         &mut self,
@@ -85,13 +91,12 @@ impl TrusteeFile {
         subject: &Digest,
         shown: Hash,
     ) -> Result<(), SecretError> {
-        let subject = Hash(*subject).to_string();
-        match self.lines.iter().find(|(name, _)| *name == subject) {
-            Some(&(_, earlier)) if earlier == shown => Ok(()),
+        match self.answer_to(subject) {
+            Some(earlier) if earlier == shown => Ok(()),
             Some(_) => Err(SecretError::AnsweredOtherwise(what)),
-            None => {
-                self.append(subject, shown).map_err(|it| SecretError::File(self.name.clone(), it))
-            }
+            None => self
+                .append(Hash(*subject).to_string(), shown)
+                .map_err(|it| SecretError::File(self.name.clone(), it)),
         }
     }
 }

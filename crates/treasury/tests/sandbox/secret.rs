@@ -284,3 +284,12 @@ fn a_treasury_that_was_made_under_rules_5_has_secret_ballots_after_the_move() {
     it.chain.run::<()>(trustee(0), it.totals_call());
     assert_eq!(it.result().unwrap().0.voters, [0, 1]);
 }
+
+#[test]
+fn after_a_loss_a_trustee_gives_only_the_shares_that_they_gave_before() {
+    let mut it = Election::tallied_motion();
+    let before = it.shares_call(0).unwrap();
+    it.has_ended = true;
+    assert_eq!(it.shares_call(0).unwrap(), before);
+    (0..2).for_each(|_| assert!(matches!(it.shares_call(1), Err(SecretError::KeyEnded))));
+}

@@ -2,6 +2,7 @@
 
 A ballot is decrypted, and the chain is then restarted from before its last vote. The two results differ by
 that vote. With --control the trustees use the files with which they decrypted before.
+A new meeting then holds the ballot again, and its key outlasts a lossless restart.
 """
 
 from harness.addresses import sheet
@@ -9,6 +10,7 @@ from harness.case import CONTROL, verdict
 from harness.disks import roll_back, snapshot
 from harness.net import ballot
 from harness.operators import Operators
+from harness.runbook import assemble, card, join
 
 net = Operators(1)
 voters = [net.user() for _ in range(3)]
@@ -28,13 +30,13 @@ net.start(0)
 assert net.whole(0)
 
 
-def result() -> str:
-    net.json(*ballot(treasury, "close", "mill"))
-    net.json(*ballot(treasury, "tally", "mill"))
+def result(id: str = "mill") -> str:
+    net.json(*ballot(treasury, "close", id))
+    net.json(*ballot(treasury, "tally", id))
     trust = ("--committee", net.get("/v1/chain")["committee"])
     for key, _ in trustees:
-        net.attempt("trustee", "decrypt", treasury, "--id", "mill", *trust, key=key)
-    return net.run(*ballot(treasury, "show", "mill")).stdout
+        net.attempt("trustee", "decrypt", treasury, "--id", id, *trust, key=key)
+    return net.run(*ballot(treasury, "show", id)).stdout
 
 
 net.json(*ballot(treasury, "vote", "mill", "no"), key=voters[2][0])
@@ -46,4 +48,20 @@ assert net.ready(0, 60) == "ready", net.log(0, 6)
 if not CONTROL:
     for file, content in copies.items():
         file.write_bytes(content)
-verdict("no: 1 vote" in result(), "a second tally was decrypted", "the trustees refuse a second tally")
+is_exposed = "no: 1 vote" in result()
+
+# The old key opens no ballot that it could never decrypt, and a new meeting works.
+late = net.run(*ballot(treasury, "open", "mill-2", "Sell the mill?", "--secret", "agm"))
+assert is_exposed or "restarted with a loss" in late.stderr, late
+net.json("treasury", "trustees", "appoint", treasury, "--id", "new", *(it[1] for it in trustees))
+for key, _ in trustees * 3:
+    net.json("trustee", "join", treasury, "--id", "new", key=key)
+net.json(*ballot(treasury, "open", "again", "Sell the mill?", "--secret", "new"))
+net.json(*ballot(treasury, "vote", "again", "yes"), key=voters[2][0])
+net.stop(0)
+join(net, 0, assemble(net, [card(net, 0)])["hash"])
+net.start(0)
+assert net.whole(0)
+assert [it.get("declares_loss", False) for it in net.get("/v1/chain")["changes"]] == [True, False]
+assert "yes: 1 vote" in result("again")
+verdict(is_exposed, "a second tally was decrypted", "the trustees refuse a second tally")

@@ -8,8 +8,8 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::secret::{self, SealedVote, Secrecy};
 use marrowgate_treasury::sheet::{Source, candidates};
 use marrowgate_treasury::{
-    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, NOBODY, Question, Quorum, SeenVotes,
-    SlatePlan, Tally, Terms, Who, skeleton, units,
+    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, NOBODY, Question, Quorum, Reader,
+    SeenVotes, SlatePlan, Summary, Tally, Terms, Who, skeleton, units,
 };
 use marrowgate_types::{Call, Hash};
 
@@ -92,7 +92,8 @@ struct Counting {
     /// Give each member one vote [default: a vote weighs its member's shares]
     #[arg(long)]
     one_member_one_vote: bool,
-    /// Weigh each vote by its member's shares. A secret ballot needs this or --one-member-one-vote
+    /// Weigh each vote by its member's shares. A secret ballot needs this or --one-member-one-vote, unless
+    /// all members hold the same
     #[arg(long, conflicts_with = "one_member_one_vote")]
     by_shares: bool,
     /// Keep the votes secret. The trustees of this meeting decrypt only the totals
@@ -265,11 +266,6 @@ impl Counting {
     ) -> anyhow::Result<Option<Secrecy>> {
         let Some(meeting) = self.secret.clone() else { return Ok(None) };
         ensure!(
-            self.by_shares || self.one_member_one_vote,
-            "nothing was sent: a secret ballot needs --one-member-one-vote or --by-shares. Totals by shares \
-             can tell how a large holder voted, and among a few dozen members how each did"
-        );
-        ensure!(
             choices <= secret::MAX_CHOICES.into(),
             "nothing was sent: a secret ballot has at most {} choices",
             secret::MAX_CHOICES
@@ -283,6 +279,28 @@ impl Counting {
             show::duration(ms)
         );
         Ok(Some(Secrecy { meeting, vote_unit: self.vote_unit.unwrap_or(1) }))
+    }
+
+    /// A secret ballot is by shares only on request, since such totals leak. But no default may change who wins.
+    async fn is_by_shares(&self, reader: &Reader, id: &str) -> anyhow::Result<bool> {
+        if self.secret.is_none() || self.by_shares || self.one_member_one_vote {
+            return Ok(!self.one_member_one_vote);
+        } else if reader.secret(id).await?.is_some() {
+            return Ok(reader.details(id).await?.rules.by_shares);
+        }
+        let Summary { members, total_shares, .. } = reader.summary().await?;
+        let mut are_equal = total_shares.is_multiple_of(members.into());
+        if are_equal {
+            let has_mean = |shares| u128::from(shares) * u128::from(members) == total_shares;
+            reader.each_member(|it| are_equal &= has_mean(it.shares), |_, _| ()).await?;
+        }
+        ensure!(
+            are_equal,
+            "nothing was sent: members hold different shares, so a secret ballot needs --one-member-one-vote \
+             or --by-shares. Totals by shares can tell how a large holder voted, and among a few dozen \
+             members how each did"
+        );
+        Ok(false)
     }
 
     /// The candidates, if a file of them was given.
@@ -322,10 +340,11 @@ async fn open(
 ) -> anyhow::Result<()> {
     let (reader, names) = (&desk.books.reader, counting.candidates()?);
     let plan = names.as_deref().map(SlatePlan::new);
-    let Counting { one_member_one_vote, quorum, seats, .. } = *counting;
+    let Counting { quorum, seats, .. } = *counting;
     let (quorum, slate) =
         (quorum.unwrap_or(BallotRules::PLAIN.quorum), plan.as_ref().map(SlatePlan::slate));
-    let rules = BallotRules { by_shares: !one_member_one_vote, quorum, seats, slate };
+    let rules =
+        BallotRules { by_shares: counting.is_by_shares(reader, &id).await?, quorum, seats, slate };
     if plan.is_some() {
         question.choices.clear();
     }
@@ -333,6 +352,9 @@ async fn open(
     ensure!(usize::from(seats) <= choices, "nothing was sent: there are more seats than choices");
     let secrecy = counting.secrecy(&desk.books, &rules, choices).await?;
     let is_new = reader.ballot(&id).await?.is_none();
+    if let (true, Some(Secrecy { meeting, .. })) = (is_new, &secrecy) {
+        reader.origin(&reader.meeting(meeting).await?).await?.require_current()?;
+    }
     if let (true, Quorum::Members(least @ 1..)) = (is_new, quorum) {
         let members = reader.summary().await?.members;
         ensure!(

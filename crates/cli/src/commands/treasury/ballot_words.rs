@@ -201,7 +201,7 @@ impl Poll {
             self.known()
         };
         for (name, count, (has_members, has_shares)) in [
-            ("turnout", result.turnout, (true, true)),
+            ("turnout", result.turnout, (true, self.known().1)),
             ("abstained", result.abstained, of_abstained),
         ] {
             let (members, shares) = (

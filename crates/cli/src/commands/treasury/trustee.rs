@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_client::Trusted;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::secret::{
-    Checker, Meeting, Panel, Round, SealedTally, SecretError, Trustee, TrusteeFile, Verified,
-    check_code, fetch_head, fetch_votes, totals_call,
+    Checker, Meeting, Origin, Panel, Round, SealedTally, SecretError, Trustee, TrusteeFile,
+    Verified, check_code, fetch_head, fetch_votes, totals_call,
 };
 use marrowgate_treasury::{Reader, RegisterAction};
 use marrowgate_types::{Address, Call, Hash};
@@ -195,14 +195,19 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 }
 
 impl Own {
-    async fn trustee(&self, desk: &Desk<'_>, meeting: &Meeting) -> anyhow::Result<Trustee> {
-        let (chain, key) = (desk.books.client.chain_id().await?, desk.global.secret_key()?);
+    fn trustee(
+        &self,
+        desk: &Desk<'_>,
+        meeting: &Meeting,
+        origin: Origin,
+    ) -> anyhow::Result<Trustee> {
+        let key = desk.global.secret_key()?;
         let key_file = desk.global.key.as_deref().context("--key is needed")?;
         let open = |name: &str, may_create| {
             let beside_key = || key_file.with_extension(format!("{name}.trustee"));
             TrusteeFile::open(&self.trustee_file.clone().unwrap_or_else(beside_key), may_create)
         };
-        Ok(Trustee::new((chain, desk.treasury), meeting, &key, open)?)
+        Ok(Trustee::new((origin.signed_as, desk.treasury), meeting, &key, open)?)
     }
 }
 
@@ -216,7 +221,9 @@ async fn send(desk: &Desk<'_>, call: Call) -> anyhow::Result<()> {
 async fn join(desk: &Desk<'_>, reader: &Reader, own: &Own, id: &str) -> anyhow::Result<()> {
     let mut meeting = reader.meeting(id).await?;
     check_code(reader).await?;
-    let (mut trustee, mut done) = (own.trustee(desk, &meeting).await?, Vec::new());
+    let origin = reader.origin(&meeting).await?;
+    origin.require_current()?;
+    let (mut trustee, mut done) = (own.trustee(desk, &meeting, origin)?, Vec::new());
     while let Some((round, call)) = trustee.next_post(&meeting)? {
         ensure!(
             !done.contains(&round),
@@ -298,16 +305,19 @@ async fn decrypt(
     let read = async || reader.sealed(id).await?.ok_or(SecretError::NotTallied);
     let missing = |it: &SealedTally| usize::from(*threshold).saturating_sub(it.decrypted_by.len());
     let (mut sealed, mut notes) = (read().await?, Notes::default());
+    let origin = reader.origin(&meeting).await?;
     if missing(&sealed) > 0 && !sealed.decrypted_by.contains(&(index as u8)) {
-        let mut trustee = own.trustee(desk, &meeting).await?;
+        let mut trustee = own.trustee(desk, &meeting, origin)?;
         let verified = check_record(reader, id, trust).await.context("nothing was decrypted")?;
-        send(desk, trustee.shares_call(&meeting, &verified, affected_votes)?).await?;
+        // The check takes minutes, in which the chain may have been restarted.
+        let origin = reader.origin(&meeting).await?;
+        send(desk, trustee.shares_call((&meeting, origin), &verified, affected_votes)?).await?;
         notes.text.add("you did", "check the record, and post your shares");
         sealed = read().await?;
     }
     if missing(&sealed) == 0 && sealed.totals.is_empty() {
         let shares = reader.shares(id, &sealed.decrypted_by).await?;
-        let place = (reader.client().chain_id().await?, desk.treasury);
+        let place = (origin.signed_as, desk.treasury);
         eprintln!("finding the totals");
         send(desk, totals_call(place, &meeting, (id, &sealed), &shares)?).await?;
         notes.text.add("you did", "post the totals");

@@ -67,6 +67,7 @@ fn members_elect_in_secret_with_a_trustee_absent_and_anyone_checks_the_record() 
     let result = office.run("member", &decrypt);
     assert_eq!(result["chosen"], json!(["Name-40", "Name-3"]));
     assert_eq!(result["tally"][39], json!({ "choice": "Name-40", "voters": 2, "shares": null }));
+    assert_eq!(result["turnout"], json!({ "members": 3, "shares": null }));
     assert_eq!(office.run("t2", &decrypt)["decrypted_by"], result["decrypted_by"]);
 
     let (record, _) = office.text(&ballot("export", ""));

@@ -49,6 +49,8 @@ pub(super) struct Election {
     pub(super) rules: BallotRules,
     /// What the trustees state.
     pub(super) known_affected: Option<u64>,
+    /// Whether a restart has declared a loss since the key was made.
+    pub(super) has_ended: bool,
     names: Vec<String>,
     folder: tempfile::TempDir,
     seeds: Cell<u64>,
@@ -74,6 +76,7 @@ impl Election {
             chain,
             rules: BY_MEMBER,
             known_affected: None,
+            has_ended: false,
             names,
             folder: tempfile::tempdir().unwrap(),
             seeds,
@@ -275,7 +278,12 @@ impl Election {
     }
 
     pub(super) fn shares_call(&self, at: usize) -> Result<Call, SecretError> {
-        self.trustee(at)?.shares_call(&self.meeting(), &self.record().check()?, self.known_affected)
+        let origin = Origin { signed_as: self.place().0, has_ended: self.has_ended };
+        self.trustee(at)?.shares_call(
+            (&self.meeting(), origin),
+            &self.record().check()?,
+            self.known_affected,
+        )
     }
 
     pub(super) fn decrypt(&mut self, at: usize) {

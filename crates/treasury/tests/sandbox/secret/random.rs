@@ -128,7 +128,8 @@ fn hold_election(seed: u64) {
     let heads = Vec::from_iter(tally.voters.iter().map(|&it| u128::from(it)));
     let (known, hidden) = if by_shares { (&tally.shares, &heads) } else { (&heads, &tally.shares) };
     assert_eq!((known, hidden), (&votes, &vec![0; votes.len()]), "seed {seed}");
-    let turnout = (voters.len() as u64, voters.iter().map(|it| u128::from(it.1)).sum());
+    let shares = voters.iter().filter(|_| by_shares).map(|it| u128::from(it.1));
+    let turnout = (voters.len() as u64, shares.sum());
     assert_eq!((result.turnout.members, result.turnout.shares), turnout);
     assert_eq!(it.rules.weight(result.abstained), weight(&|marks| seats == 1 && marks.is_empty()));
     assert_eq!(result.has_quorum, turnout.0 >= least);
