@@ -13,7 +13,7 @@ const DEFENCES = ["drop", "object", "end_dispute"];
 /** A node that cannot tell in this time is sent the transaction, and judges it itself. */
 const CHECK_MS = 5_000;
 const NONCES_AT_ONCE = 32;
-const SPONSOR_REMARKS = {
+const SPONSOR_REMARKS: Record<string, string> = {
   allowance:
     ". Too little is left of the member's allowance for fees, until it renews or the board raises it",
   balance: ". The cooperative's sponsor has too little to pay the fees, until somebody adds to it",
@@ -107,7 +107,7 @@ export class Funds {
       return new Refused({ code: "denied", message });
     }
     const owesFees = needed > leastBalance(transaction, "0", false, needed);
-    const remark = limit && owesFees ? SPONSOR_REMARKS[limit] : "";
+    const remark = limit && owesFees ? (SPONSOR_REMARKS[limit] ?? "") : "";
     const message = `it needs at least ${needed} base units, and the sender has ${balance}: add money, or send less${remark}`;
     return isShort ? new Refused({ code: "cannot_pay", message }) : null;
   }

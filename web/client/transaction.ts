@@ -17,6 +17,7 @@ import type {
 } from "./api.ts";
 import * as borsh from "./borsh.ts";
 import { copy } from "./copy.ts";
+import { BadValue } from "./errors.ts";
 import { holds, type Key, type SigningKey, statement, witness } from "./key.ts";
 import { encodeKeyChange, encodeMotion, invites } from "./members.ts";
 import { asserts, PASSKEY_UNITS } from "./passkey.ts";
@@ -103,6 +104,8 @@ function encodeAction(action: Action): borsh.Bytes {
       return variant(7, addressBytes(action.contract));
     case "set_authority":
       return variant(8, addressBytes(action.contract), option(action.authority, addressBytes));
+    case "change":
+      throw new BadValue("this client signs no change of the chain: use `marrowgate chain`");
   }
 }
 
