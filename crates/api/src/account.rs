@@ -124,3 +124,34 @@ pub struct BalanceProof {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<crate::HandoverProof>,
 }
+
+/// A token whose balances the ledger keeps.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The contract that issues it.
+    #[schema(value_type = schema::Address)]
+    pub token: Address,
+    /// What that has minted and not burned, in base units.
+    #[schema(value_type = schema::Amount)]
+    pub supply: Amount,
+}
+
+/// An account's balance in a token.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenBalance {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The contract that issues the token.
+    #[schema(value_type = schema::Address)]
+    pub token: Address,
+    /// The account.
+    #[schema(value_type = schema::Address)]
+    pub address: Address,
+    /// Its balance, with every credit that has landed, and without what is attached to its open calls.
+    #[schema(value_type = schema::Amount)]
+    pub balance: Amount,
+}

@@ -307,6 +307,9 @@ pub struct CallRequest {
     #[serde(default)]
     #[schema(value_type = schema::Amount)]
     pub value: Amount,
+    /// The tokens attached to a simulated call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<crate::JsonTokens>,
     /// The tip of a simulated call.
     #[serde(default)]
     #[schema(value_type = schema::Amount)]

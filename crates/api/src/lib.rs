@@ -23,7 +23,8 @@ mod storage;
 mod submit;
 
 pub use account::{
-    Account, BalanceProof, Balances, BalancesRequest, NextNonce, OpenCall, OpenCalls,
+    Account, BalanceProof, Balances, BalancesRequest, NextNonce, OpenCall, OpenCalls, Token,
+    TokenBalance,
 };
 pub use activity::{Activity, BlockActivity};
 pub use brief::{BriefOutcomes, IdStart};
@@ -52,8 +53,8 @@ pub use status::{
 };
 pub use storage::StoragePage;
 pub use submit::{
-    BasisRequest, JsonAction, JsonTransaction, OrderTerms, SignedTransaction, StatusOrVerdict,
-    SubmitReply, Submitted, SubmittedTransaction, Verdict,
+    BasisRequest, JsonAction, JsonTokens, JsonTransaction, OrderTerms, SignedTransaction,
+    StatusOrVerdict, SubmitReply, Submitted, SubmittedTransaction, Verdict,
 };
 
 /// The media type of a borsh request or reply.

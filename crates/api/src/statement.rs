@@ -83,6 +83,10 @@ pub enum Reason {
     Payment,
     /// A board emptied an account that was never claimed, or its sponsor.
     TakenBack,
+    /// It issues the token, and made this much for its payments in one call.
+    Minted,
+    /// It issues the token, and destroyed this much of its own.
+    Burned,
 }
 
 /// Money that came or left.

@@ -5,7 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
     Action, Address, Amount, Assertion, Basis, Body, Call, ChainId, ChangeStep, Conditions, Hash,
-    Height, KeyChange, Motion, Nonce, Signature, Timestamp, Transaction, TxId, Units, Witness,
+    Height, KeyChange, Motion, Nonce, Signature, Timestamp, Tokens, Transaction, TxId, Units,
+    Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -52,6 +53,30 @@ pub struct JsonTransaction {
     pub assertion: Option<Box<Assertion>>,
 }
 
+/// An amount of one token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JsonTokens {
+    /// The contract that issues it.
+    #[schema(value_type = schema::Address)]
+    pub token: Address,
+    /// How many base units.
+    #[schema(value_type = schema::Amount)]
+    pub amount: Amount,
+}
+
+impl From<Tokens> for JsonTokens {
+    fn from(Tokens { token, amount }: Tokens) -> Self {
+        Self { token, amount }
+    }
+}
+
+impl From<JsonTokens> for Tokens {
+    fn from(JsonTokens { token, amount }: JsonTokens) -> Self {
+        Self { token, amount }
+    }
+}
+
 /// What a transaction does.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
@@ -62,6 +87,21 @@ pub enum JsonAction {
         #[schema(value_type = schema::Address)]
         to: Address,
         /// How much.
+        #[schema(value_type = schema::Amount)]
+        amount: Amount,
+        /// A reference of at most 32 bytes, which anyone can read.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        memo: Option<String>,
+    },
+    /// Moves tokens. It needs rules 6.
+    TransferToken {
+        /// The recipient.
+        #[schema(value_type = schema::Address)]
+        to: Address,
+        /// The contract that issues the token.
+        #[schema(value_type = schema::Address)]
+        token: Address,
+        /// How many base units.
         #[schema(value_type = schema::Amount)]
         amount: Amount,
         /// A reference of at most 32 bytes, which anyone can read.
@@ -139,6 +179,9 @@ pub enum JsonAction {
         /// The most memory that it may have, if that is more than every call has.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         max_memory_mib: Option<u16>,
+        /// Tokens for the contract, returned if the call fails. They need rules 6.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        tokens: Option<JsonTokens>,
     },
     /// Ends the sender's computation or waiting call with this nonce, or uses the nonce up.
     Cancel {
@@ -212,11 +255,14 @@ pub enum JsonAction {
 
 impl From<Action> for JsonAction {
     fn from(action: Action) -> Self {
-        let max_memory_mib = action.max_memory_mib();
+        let (max_memory_mib, tokens) = (action.max_memory_mib(), action.tokens().map(Into::into));
         match action {
             Action::Transfer { to, amount } => JsonAction::Transfer { to, amount, memo: None },
             Action::TransferWithMemo { to, amount, memo } => {
                 JsonAction::Transfer { to, amount, memo: Some(memo) }
+            }
+            Action::TransferToken { to, tokens: Tokens { token, amount }, memo } => {
+                JsonAction::TransferToken { to, token, amount, memo }
             }
             Action::Change(step) => JsonAction::Change { step },
             Action::Keys(change) => JsonAction::Keys { change },
@@ -245,10 +291,21 @@ impl From<Action> for JsonAction {
             Action::ApproveUpgrade { contract, digest } => {
                 JsonAction::ApproveUpgrade { contract, digest }
             }
-            Action::Call(call) | Action::CallWithMemory { call, .. } => {
+            Action::Call(call)
+            | Action::CallWithMemory { call, .. }
+            | Action::CallWithTokens { call, .. } => {
                 let Call { contract, method, input, value, max_units, tip } = call;
                 let input = Bytes(input);
-                JsonAction::Call { contract, method, input, value, max_units, tip, max_memory_mib }
+                JsonAction::Call {
+                    contract,
+                    method,
+                    input,
+                    value,
+                    max_units,
+                    tip,
+                    max_memory_mib,
+                    tokens,
+                }
             }
             Action::Cancel { nonce } => JsonAction::Cancel { nonce },
             Action::TopUp { nonce, max_units, tip } => JsonAction::TopUp { nonce, max_units, tip },
@@ -285,6 +342,9 @@ impl From<JsonAction> for Action {
     fn from(action: JsonAction) -> Self {
         match action {
             JsonAction::Transfer { to, amount, memo } => Action::transfer(to, amount, memo),
+            JsonAction::TransferToken { to, token, amount, memo } => {
+                Action::TransferToken { to, tokens: Tokens { token, amount }, memo }
+            }
             JsonAction::Change { step } => Action::Change(step),
             JsonAction::Keys { change } => Action::Keys(change),
             JsonAction::Guard { motion, approval } => Action::Guard { motion, approval },
@@ -311,10 +371,18 @@ impl From<JsonAction> for Action {
             JsonAction::ApproveUpgrade { contract, digest } => {
                 Action::ApproveUpgrade { contract, digest }
             }
-            JsonAction::Call { contract, method, input, value, max_units, tip, max_memory_mib } => {
-                Call { contract, method, input: input.0, value, max_units, tip }
-                    .with_memory(max_memory_mib)
-            }
+            JsonAction::Call {
+                contract,
+                method,
+                input,
+                value,
+                max_units,
+                tip,
+                max_memory_mib,
+                tokens,
+            } => Call { contract, method, input: input.0, value, max_units, tip }
+                .with_memory(max_memory_mib)
+                .with_tokens(tokens.map(Into::into)),
             JsonAction::Cancel { nonce } => Action::Cancel { nonce },
             JsonAction::TopUp { nonce, max_units, tip } => Action::TopUp { nonce, max_units, tip },
             JsonAction::Stop { contract, computation } => Action::Stop { contract, computation },
@@ -473,10 +541,13 @@ mod tests {
             max_units: Units(9),
             tip: Amount(2),
         };
+        let tokens = Tokens { token: Address([9; 32]), amount };
         for action in [
             Action::Transfer { to: address, amount },
             Action::Deploy { code: vec![1, 2], reads: vec![address] },
-            Action::Call(call),
+            Action::Call(call.clone()),
+            call.with_memory(Some(3)).with_tokens(Some(tokens)),
+            Action::TransferToken { to: address, tokens, memo: Some("Till 4".into()) },
             Action::Cancel { nonce: Nonce(u64::MAX) },
             Action::TopUp { nonce: Nonce(1), max_units: Units(2), tip: amount },
             Action::Stop { contract: address, computation: TxId([4; 32]) },

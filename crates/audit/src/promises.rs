@@ -114,13 +114,18 @@ impl Promises {
         Ok(found.list)
     }
 
-    /// Checks that `state` holds all the money, and no more.
+    /// Checks that `state` holds all the coins and all of each token, and no more.
     pub fn count_money(&self, state: &State) -> Result<Vec<Violation>> {
         let (mut found, supply) = (Findings::at(state.height()), self.supply);
         match state.money()? {
             Some(money) if money == supply => {}
             Some(money) => found.add(Check::P7, format_args!("there is {money}, not {supply}")),
             None => found.add(Check::P7, format_args!("there is far more money than {supply}")),
+        }
+        for (token, held) in state.tokens_held()? {
+            let supply = state.token_supply(token)?;
+            let what = format_args!("the balances in the token {token} do not add up to {supply}");
+            found.require(held == Some(supply), Check::P7, what);
         }
         Ok(found.list)
     }

@@ -3,7 +3,8 @@
 //! There are states only between blocks. The one after a call's first block shows what the call
 //! saw, once the block's later deployments and new parameters are taken back. A call is not run again if that
 //! block also changed the contract's balance, its storage or one that it reads, or went on to cancel a
-//! call to it, or if the call had waited and so saw an earlier time of arrival. One that holds too much is given up.
+//! call to it, or if the call had waited and so saw an earlier time of arrival. Nor is one that can
+//! see tokens or view other contracts, unless it came last in that block. One that holds too much is given up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,6 +50,8 @@ impl Reruns {
                 if let Some(sent) = sent
                     && !is_followed_by_a_cancel(receipt.id, details.contract, &outcome.receipts)
                     && is_undisturbed(details.contract, before, landed, after)?
+                    && (at + 1 == outcome.receipts.len()
+                        || !after.looks_abroad(&sent.body().action)?)
                 {
                     let seen = without_later(before, after, &outcome.receipts[at..])?;
                     self.live.insert(receipt.id, (seen, sent.body().clone()));

@@ -163,6 +163,7 @@ impl<'a> Session<'a> {
     ) -> anyhow::Result<Action> {
         let (code, mut max_memory_mib) =
             (action.code().map(|it| Bytes(it.into())), action.max_memory_mib());
+        let tokens = action.tokens().map(Into::into);
         let call = action.call_mut().expect("the action makes a call");
         call.tip = args.tip(&self.params)?.unwrap_or_default();
         call.max_units = match args.max_units {
@@ -171,7 +172,8 @@ impl<'a> Session<'a> {
                 let (caller, &mut Call { value, tip, .. }) =
                     (Some(self.signer.address()), &mut *call);
                 let request = CallRequest::new(&call.method, call.input.clone());
-                let request = CallRequest { caller, value, tip, max_memory_mib, code, ..request };
+                let request =
+                    CallRequest { caller, value, tokens, tip, max_memory_mib, code, ..request };
                 let latest = self.client.at(Level::Confirmed);
                 let simulation = latest.simulate(call.contract, &request).await?;
                 if let Some(failure) = &simulation.failure {

@@ -106,6 +106,9 @@ impl Client {
         if body.chain != chain {
             return Ok(None);
         }
+        if let Ok(Some(lacking)) = self.token_shortage(transaction).await {
+            return Ok(Some(lacking));
+        }
         // Every sender waits for this first look, so it is one round trip unless a block has come.
         let (account, (sponsorship, _, is_denied), _) =
             tokio::try_join!(self.account(sender), keys(""), self.unit_price_at(self.height()))?;

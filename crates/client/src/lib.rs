@@ -30,6 +30,7 @@ mod seen;
 mod signer;
 mod submit;
 mod tls;
+mod tokens;
 mod transport;
 mod turns;
 mod wait;
@@ -41,7 +42,9 @@ pub use events::Events;
 pub use funds::most_fees;
 pub use marrowgate_api as api;
 pub use members::{BadLink, Invitation};
-pub use proof::{Trusted, VerifiedBalance, final_committees, proven_entry, verify_balance};
+pub use proof::{
+    Trusted, VerifiedBalance, final_committees, proven_entry, verify_balance, verify_balance_in,
+};
 pub use reads::NonceUse;
 pub use refusal::Refusal;
 pub use relay::Relayed;

@@ -13,6 +13,7 @@ use marrowgate_types::{
     check_trust,
 };
 
+use crate::tokens::account_path;
 use crate::{Client, Error, Result};
 
 /// A balance that a final quorum of the producers has vouched for.
@@ -65,11 +66,21 @@ pub fn verify_balance<'a>(
     address: Address,
     trusted: impl Into<Trusted<'a>>,
 ) -> Result<VerifiedBalance> {
+    verify_balance_in(claim, None, address, trusted)
+}
+
+/// The same in a token, or else in coins.
+pub fn verify_balance_in<'a>(
+    claim: &BalanceProof,
+    token: Option<Address>,
+    address: Address,
+    trusted: impl Into<Trusted<'a>>,
+) -> Result<VerifiedBalance> {
     let (trusted, block) = (trusted.into(), claim.certificate.block);
     let committees = final_committees(&claim.certificate, &claim.handovers, trusted.genesis)?;
     check_trust(committees.iter(), trusted.committee).map_err(invalid)?;
     let proof: marrowgate_proof::BalanceProof = borsh::from_slice(&claim.proof).map_err(invalid)?;
-    let balance = proof.verify(block.state_root, address).map_err(invalid)?;
+    let balance = proof.verify_in(block.state_root, token, address).map_err(invalid)?;
     if (claim.address, claim.height, claim.balance) != (address, block.height, balance) {
         return Err(invalid("it proves something other than what the node claims"));
     }
@@ -108,7 +119,16 @@ impl Client {
 
     /// An account's final balance with its proof, not yet checked.
     pub async fn balance_proof(&self, address: Address) -> Result<BalanceProof> {
-        self.get(&format!("/v1/accounts/{address}/proof")).await
+        self.balance_proof_in(None, address).await
+    }
+
+    /// The same in a token, or else in coins.
+    pub async fn balance_proof_in(
+        &self,
+        token: Option<Address>,
+        address: Address,
+    ) -> Result<BalanceProof> {
+        self.get(&format!("{}/proof", account_path(token, address))).await
     }
 
     /// An account's final balance, checked against a genesis that did not come from this node.

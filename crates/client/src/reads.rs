@@ -12,6 +12,7 @@ use marrowgate_api::{
 };
 use marrowgate_types::{Address, ChainId, Genesis, Height, Nonce, Params, Timestamp, TxId};
 
+use crate::tokens::account_path;
 use crate::{Client, Result};
 
 /// So many fit the 1 MiB that a proxy allows by default.
@@ -188,7 +189,18 @@ impl Client {
         address: Address,
         times: std::ops::RangeInclusive<marrowgate_types::Timestamp>,
     ) -> Result<(Vec<marrowgate_api::AccountEntry>, Height)> {
-        let (route, mut all) = (format!("/v1/accounts/{address}/history?limit=1000"), Vec::new());
+        self.entries_in(None, address, times).await
+    }
+
+    /// The same in a token, or else in coins.
+    pub async fn entries_in(
+        &self,
+        token: Option<Address>,
+        address: Address,
+        times: std::ops::RangeInclusive<marrowgate_types::Timestamp>,
+    ) -> Result<(Vec<marrowgate_api::AccountEntry>, Height)> {
+        let (route, mut all) =
+            (format!("{}/history?limit=1000", account_path(token, address)), Vec::new());
         let mut start = format!("from_time={}", times.start());
         loop {
             let page: AccountHistory = self.get(&format!("{route}&{start}")).await?;

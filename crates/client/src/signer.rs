@@ -89,6 +89,7 @@ impl Signer {
     /// [`Client::sign`] instead.
     pub fn sign(&self, action: Action) -> Result<Transaction, Oversized> {
         let pays = match &action {
+            action if action.tokens().is_some() => true,
             action if let Some(call) = action.call() => call.value > Amount::ZERO,
             other => other.payment().is_some(),
         };

@@ -5,7 +5,7 @@
 use marrowgate_abi::{Effect, Interface, Method, migration, unaccounted};
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Failure, Fault, Receipt};
-use marrowgate_types::{Action, Address, Amount, Call, Fuel, Hash, Params, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Fuel, Hash, Params, Tokens, Units};
 use serde_json::Value;
 
 /// Far more than any fee, and so little of all the money that users never run out.
@@ -110,6 +110,27 @@ impl Chain {
         self.sandbox.balance(address)
     }
 
+    /// An address's balance in the token of the contract `token`.
+    pub fn token_balance(&self, token: Address, address: Address) -> Amount {
+        self.sandbox.token_balance(token, address)
+    }
+
+    /// What the contract `token` has minted and not burned.
+    pub fn token_supply(&self, token: Address) -> Amount {
+        sure(self.sandbox.state().token_supply(token))
+    }
+
+    /// Sends tokens, and makes a block. The sender needs coins for the fee.
+    pub fn transfer_tokens(
+        &mut self,
+        sender: Address,
+        to: Address,
+        tokens: Tokens,
+    ) -> Result<(), Failure> {
+        let id = self.sandbox.send(sender, Action::TransferToken { to, tokens, memo: None });
+        self.sandbox.wait(id).failure().cloned().map_or(Ok(()), Err)
+    }
+
     /// Deploys a module that may read the storage of `reads`.
     pub fn deploy(&mut self, deployer: Address, code: &[u8], reads: &[Address]) -> Address {
         self.sandbox.deploy(deployer, code, reads)
@@ -195,6 +216,19 @@ impl Chain {
         self.run(sender, self.prepare(contract, method, arguments))
     }
 
+    /// The same with tokens attached.
+    #[track_caller]
+    pub fn call_with_tokens(
+        &mut self,
+        sender: Address,
+        contract: Address,
+        method: &str,
+        arguments: Value,
+        tokens: Tokens,
+    ) -> Ended {
+        self.run(sender, self.prepare(contract, method, arguments).with_tokens(tokens))
+    }
+
     /// Sends a call with the memory that it needs, as the command does, and makes blocks until it
     /// has ended.
     pub fn run(&mut self, sender: Address, call: impl Into<Action>) -> Ended {
@@ -225,7 +259,7 @@ impl Chain {
     pub fn run_with_cuts(
         &mut self,
         sender: Address,
-        call: Call,
+        call: impl Into<Action>,
         cuts: impl IntoIterator<Item = Fuel>,
     ) -> Ended {
         let receipt =

@@ -18,6 +18,6 @@ pub use build::{BuildError, Built, build, this_module};
 pub use chain::{Chain, Ended};
 pub use marrowgate_ledger::collections::{BadStorage, check_storage};
 pub use marrowgate_ledger::{Cause, Failure, Limit};
-pub use marrowgate_types::{Action, Address, Amount, Call, Fuel, Params, Units};
+pub use marrowgate_types::{Action, Address, Amount, Call, Fuel, Params, Tokens, Units};
 pub use serde_json::{Value, json};
 pub use tidy::hidden_method;

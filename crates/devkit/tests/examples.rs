@@ -2,7 +2,7 @@
 //!
 //! `MARROWGATE_EXAMPLE_ROWS=400000` runs them at the size that their comments speak of.
 
-use marrowgate_devkit::{Action, Amount, Call, Chain, Fuel, build, json};
+use marrowgate_devkit::{Action, Amount, Call, Chain, Fuel, Tokens, build, json};
 
 fn example(name: &str) -> Vec<u8> {
     let dir = format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR"));
@@ -124,4 +124,39 @@ fn an_escrow_swaps_two_tokens_or_neither() {
     let before = chain.balance(seller);
     chain.run(buyer, Call { value: Amount(7), ..accept(&chain, 1) }).unwrap();
     assert_eq!((chain.balance(seller) - before, &balances(&chain)[1]), (Amount(7), &json!("20")));
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn a_savings_book_pays_interest_in_its_token_for_about_the_units_of_coins() {
+    let mut chain = Chain::new();
+    let (owner, ann, bob) = (chain.user(0), chain.user(1), chain.user(2));
+    let book = chain.deploy(owner, &example("savings"), &[]);
+    let run = |chain: &mut Chain, sender, method, arguments, value: u32| {
+        let call = chain.prepare(book, method, arguments);
+        chain.run_with_cuts(sender, Call { value: Amount(value.into()), ..call }, [])
+    };
+    run(&mut chain, owner, "seed", json!({ "savers": rows(), "each": "1000" }), 1_000 * rows())
+        .unwrap();
+    run(&mut chain, ann, "deposit", json!({}), 5_000).unwrap();
+    let tokens = |amount| Tokens { token: book, amount: Amount(amount) };
+    chain.transfer_tokens(ann, bob, tokens(2_000)).unwrap();
+
+    let (rate, due) = (json!({ "millionths": 10_000 }), 10 * rows() + 50);
+    let refusal = run(&mut chain, owner, "pay_interest", rate.clone(), due - 1).unwrap_err();
+    assert!(refusal.contains("attach more coins"), "{refusal}");
+    let in_coins = run(&mut chain.clone(), owner, "pay_bonus", rate.clone(), due);
+    let in_tokens = run(&mut chain, owner, "pay_interest", rate, due);
+    println!("{} units in the token, and {} in coins", in_tokens.units, in_coins.units);
+    assert_eq!([in_tokens.unwrap(), in_coins.unwrap()], [due.to_string().as_str(); 2]);
+    assert!(10 * in_tokens.units.0 <= 13 * in_coins.units.0);
+    assert_eq!([ann, bob].map(|it| chain.token_balance(book, it).0), [3_030, 2_020]);
+
+    let before = chain.balance(bob);
+    let withdrawal = chain.call_with_tokens(bob, book, "withdraw", json!({}), tokens(2_020));
+    assert_eq!(chain.balance(bob) + withdrawal.fee - before, Amount(2_020));
+    assert_eq!(
+        (chain.token_balance(book, bob), chain.token_supply(book)),
+        (Amount::ZERO, chain.balance(book))
+    );
 }

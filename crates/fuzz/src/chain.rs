@@ -6,7 +6,7 @@ use marrowgate_ledger::Outcome;
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Conditions, Fuel, Hash, KeyChange, Motion, Nonce, Order,
-    Params, SecretKey, Signature, SoftPasskey, Timestamp, Transaction, Units, encode,
+    Params, SecretKey, Signature, SoftPasskey, Timestamp, Tokens, Transaction, Units, encode,
 };
 use marrowgate_vm::{Guest, Host, Interrupt, Limits, Machine, Module, NoPages};
 
@@ -50,6 +50,12 @@ pub(crate) fn sample_transactions() -> Vec<Transaction> {
         Action::Deploy { code: EMPTY.into(), reads: vec![first_contract()] },
         Action::DeployUpgradable { code: EMPTY.into(), reads: Vec::new() },
         Action::CallWithMemory { call: call(first_contract()), max_memory_mib: 3 },
+        call(first_contract()).with_tokens(Tokens { token: first_contract(), amount: Amount(0) }),
+        Action::TransferToken {
+            to: first_contract(),
+            tokens: Tokens { token: first_contract(), amount: Amount(1) },
+            memo: Some("Till 4".into()),
+        },
         Action::ApproveUpgrade { contract: first_contract(), digest: Some(Hash::ZERO) },
         Action::Upgrade {
             call: Call { method: String::new(), ..call(Address::of_contract(FAUCET, Nonce(7))) },

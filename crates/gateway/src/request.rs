@@ -50,6 +50,7 @@ impl<'a> Asked<'a> {
         for (part, given) in pattern.split('/').zip(given.split('/')).skip(1) {
             let path = &mut asked.path;
             _ = match part {
+                "{token}" => write!(path, "/{}", parsed::<Address>(part, given)?),
                 "{address}" => write!(path, "/{}", asked.address.insert(parsed(part, given)?)),
                 "{id}" => write!(path, "/{}", parsed::<TxId>(part, given)?),
                 _ if part.starts_with('{') => write!(path, "/{}", parsed::<u64>(part, given)?),

@@ -89,6 +89,8 @@ mod replies {
         fields(&["height", "hash", "state_root", "parent", "round", "time", "producer", "final"]);
     pub(crate) const ACCOUNT: Fields =
         fields(&["height", "address", "balance", "has_signed", "locked", "computation"]);
+    pub(crate) const SUPPLY: Fields = fields(&["height", "token", "supply"]);
+    pub(crate) const TOKEN_BALANCE: Fields = fields(&["height", "token", "address", "balance"]);
     pub(crate) const KEYS: Fields = fields(&[
         "height", "guardian", "number", "keys", "waiting", "delay_ms", "has_objected", "frozen_by",
         "given_up_by", "former_keys", "sponsorship", "sponsor_limit", "denial",
@@ -151,9 +153,14 @@ pub(crate) const ROUTES: &[(&str, &str, Access)] = {
             read(Holder, Transaction("/transaction/sender"), &[], SIGNED)),
         ("GET", "/v1/contracts/{address}", read(Invited, Contract, &[], CONTRACT)),
         ("GET", "/v1/contracts/{address}/replaced/{upgrade}", read(Holder, Contract, &[], CODE)),
+        ("GET", "/v1/tokens/{token}", read(Holder, Chain, &[], SUPPLY)),
+        ("GET", "/v1/tokens/{token}/accounts/{address}", read(Holder, Account, &[], TOKEN_BALANCE)),
+        ("GET", "/v1/tokens/{token}/accounts/{address}/history",
+            read(Holder, Account, &["cursor", "from_time", "before", "limit"], HISTORY)),
         ("GET", "/v1/record", Record),
         // A proof holds the balances of the accounts beside its own.
         ("GET", "/v1/accounts/{address}/proof", Denied),
+        ("GET", "/v1/tokens/{token}/accounts/{address}/proof", Denied),
         ("POST", "/v1/balances", Denied),
         ("POST", "/v1/basis", Denied),
         ("POST", "/v1/outcomes", Denied),
@@ -303,9 +310,10 @@ pub(crate) enum Kind<'a> {
 #[deny(clippy::wildcard_enum_match_arm)]
 pub(crate) fn kind_of(action: &Action) -> Kind<'_> {
     match action {
-        Action::Transfer { .. } | Action::TransferWithMemo { .. } | Action::Cancel { .. } => {
-            Kind::Plain(Standing::Holder)
-        }
+        Action::Transfer { .. }
+        | Action::TransferWithMemo { .. }
+        | Action::TransferToken { .. }
+        | Action::Cancel { .. } => Kind::Plain(Standing::Holder),
         Action::Keys(change) => Kind::Plain(match change {
             KeyChange::Claim { .. } => Standing::Invited,
             KeyChange::Add { .. }
@@ -322,6 +330,7 @@ pub(crate) fn kind_of(action: &Action) -> Kind<'_> {
         | Action::Upgrade { .. }
         | Action::ApproveUpgrade { .. }
         | Action::CallWithMemory { .. }
+        | Action::CallWithTokens { .. }
         | Action::TopUp { .. }
         | Action::Stop { .. }
         | Action::Reserve { .. }

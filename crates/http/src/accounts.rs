@@ -83,13 +83,18 @@ pub(super) async fn open_calls(
 #[utoipa::path(get, path = "/v1/accounts/{address}/proof",
     params(("address" = schema::Address, Path)), responses((status = OK, body = BalanceProof)))]
 pub(super) async fn proof(api: App, Path(address): Path<Address>) -> Reply {
+    proof_in(api, None, address).await
+}
+
+/// The same in a token, or else in coins.
+pub(super) async fn proof_in(api: App, token: Option<Address>, address: Address) -> Reply {
     api.read(move |_, snapshot| {
         let tip = &snapshot.finalized;
         let certificate = tip.certificate.as_deref().cloned().ok_or_else(|| {
             Refused::new(ErrorCode::NotFound, "no block is final yet: the genesis has the balances")
         })?;
-        let (height, balance) = (tip.block.height, tip.state.balance(address)?);
-        let proof = Bytes(encode(&tip.state.prove_balance(address)?));
+        let (height, balance) = (tip.block.height, tip.state.balance_in(token, address)?);
+        let proof = Bytes(encode(&tip.state.prove_balance_in(token, address)?));
         let handovers = super::changes::handovers(&tip.state)?;
         Ok(json(&BalanceProof { height, address, balance, certificate, proof, handovers }))
     })

@@ -160,7 +160,7 @@ impl Indexed {
         let logged = api.node.blocks().block(height)?;
         let logged = logged.ok_or_else(|| blocks::unavailable(snapshot, height))?;
         let transfers =
-            logged.transactions().filter_map(|it| Some((it.id(), it.body().action.payment()?.0)));
+            logged.transactions().filter_map(|it| Some((it.id(), it.body().action.recipient()?)));
         let recipients: HashMap<_, _> = transfers.collect();
         let (outcome, mut records) = (&block.outcome, Vec::new());
         let fee_account = api.node.ledger().genesis().fee_account;

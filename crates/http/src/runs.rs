@@ -13,8 +13,8 @@ use marrowgate_api::{
 };
 use marrowgate_ledger::{Burden, Cause, Failure, Fault, State};
 use marrowgate_types::{
-    Action, Address, Call, Fuel, Hash, MAX_INPUT_BYTES, MAX_MEMORY_MIB, MAX_METHOD_BYTES, TxId,
-    Units,
+    Action, Address, Call, Fuel, Hash, MAX_INPUT_BYTES, MAX_MEMORY_MIB, MAX_METHOD_BYTES, Tokens,
+    TxId, Units,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -38,6 +38,7 @@ struct Run {
     caller: Address,
     call: Call,
     max_memory_mib: Option<u16>,
+    tokens: Option<Tokens>,
     /// The new module, if it is an upgrade's migration.
     code: Option<Vec<u8>>,
     is_profiled: bool,
@@ -119,7 +120,7 @@ pub(super) async fn simulate(
         let (call, max_memory_mib) = (Call { max_units, ..run.call.clone() }, run.max_memory_mib);
         let action = match run.code.clone() {
             Some(code) => Action::Upgrade { call, replaces: Hash::ZERO, code, max_memory_mib },
-            None => call.with_memory(max_memory_mib),
+            None => call.with_memory(max_memory_mib).with_tokens(run.tokens),
         };
         let simulated = match run.is_profiled {
             true => run.state.profile_within(run.caller, &action, run.hold(granted))?,
@@ -223,6 +224,7 @@ impl Run {
             args,
             caller,
             value,
+            tokens,
             tip,
             max_units,
             max_memory_mib,
@@ -269,6 +271,7 @@ impl Run {
             caller,
             call,
             max_memory_mib,
+            tokens: tokens.map(Into::into),
             code,
             is_profiled,
             capped,

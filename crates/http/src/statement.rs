@@ -8,8 +8,8 @@ use marrowgate_api::{
     AccountHistory, Bytes, ContractEvents, ErrorCode, LandedEvent, Level, schema,
 };
 use marrowgate_index::{
-    Cursor, CursorError, EntryPosition, EventQuery, IndexError, ListedEvent, Position, Side,
-    Statements,
+    Cursor, CursorError, EntryPosition, EventQuery, Holding, IndexError, ListedEvent, Position,
+    Side, Statements,
 };
 use marrowgate_types::{Address, Height, Timestamp};
 use serde::Deserialize;
@@ -44,8 +44,13 @@ pub(super) struct Page {
 pub(super) async fn history(
     api: App,
     Path(address): Path<Address>,
-    Query(Page { cursor, from_time, before, limit }): Query<Page>,
+    Query(page): Query<Page>,
 ) -> Reply {
+    history_of(api, address.into(), page).await
+}
+
+pub(super) async fn history_of(api: App, holding: Holding, page: Page) -> Reply {
+    let (Page { cursor, from_time, before, limit }, address) = (page, holding.address);
     let limit = checked(limit)?;
     if [cursor.is_some(), from_time.is_some(), before.is_some()]
         .into_iter()
@@ -68,7 +73,7 @@ pub(super) async fn history(
                 None if is_latest => Side::Before(end),
                 None => Side::From(start),
             };
-            let page = statements.page(api.node.blocks(), address, side, limit)?;
+            let page = statements.page(api.node.blocks(), holding, side, limit)?;
             let text = |position| statements.cursor(position).map(|it| it.to_string());
             let (cursor, earlier) = (text(page.next)?, page.earlier.map(text).transpose()?);
             let (height, entries, more) = (statements.height, page.entries, page.more);

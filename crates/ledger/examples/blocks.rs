@@ -19,7 +19,8 @@ use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
 use marrowgate_ledger::{Outcome, State, Status};
 use marrowgate_state::{Options, Store};
 use marrowgate_types::{
-    Action, Address, Amount, Body, ChainId, Conditions, Nonce, Params, Signature, Transaction,
+    Action, Address, Amount, Body, ChainId, Conditions, Nonce, Params, Signature, Tokens,
+    Transaction,
 };
 use puppet::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -228,6 +229,52 @@ fn payout(mut chain: Chain) {
     report("a scattered payout to all, to the last folded credit", blocks);
 }
 
+/// Payouts to all and transfers, in coins and in a token by turns.
+fn tokens(mut chain: Chain) {
+    let (members, code) = (chain.accounts as u32, TOKEN_CODE.clone());
+    let deploy = chain.sent_by(0, Action::Deploy { code, reads: Vec::new() });
+    let token = Address::of_contract(member(0), deploy.body().nonce);
+    let fund = chain.sent_by(0, Action::Transfer { to: token, amount: Amount(1 << 60) });
+    chain.good_block(&[deploy, fund]);
+    chain.contracts[0] = token;
+    let pay = |chain: &mut Chain, name: &str, script: Script| {
+        let call = chain.call(0, &script);
+        let (mut blocks, mut units) = (vec![chain.good_block(&[call]).0], None);
+        while chain.is_locked(0) || chain.state.unfolded_credits() > 0 {
+            let (took, outcome) = chain.block(&[]);
+            units = units.or(outcome
+                .receipts
+                .first()
+                .filter(|it| it.failure().is_none())
+                .map(|it| it.units));
+            blocks.push(took);
+        }
+        report(&format!("{name}, {} units, to the last folded credit", units.unwrap()), blocks);
+    };
+    let mint = script().mint(token, 1 << 60).mint(member(0), 1 << 40).times(members).counting(0);
+    pay(&mut chain, "minting for all", mint);
+    for _ in 0..3 {
+        pay(&mut chain, "paying all in coins", script().pay_many(members, 5));
+        pay(
+            &mut chain,
+            "paying all in the token",
+            script().pay_token(token, member(0), 5).times(members).counting(1),
+        );
+    }
+    for (count, blocks) in [(ORDINARY, 64), (100_000, 6)].repeat(3) {
+        repeat(&format!("{count} transfers of coins"), blocks, chain.clone(), |it| {
+            it.transfers(count)
+        });
+        repeat(&format!("{count} transfers of the token"), blocks, chain.clone(), |chain| {
+            let transfer = |_| {
+                let (to, tokens) = (member(chain.anyone()), Tokens { token, amount: Amount(1) });
+                chain.sent_by_anyone(Action::TransferToken { to, tokens, memo: None })
+            };
+            (0..count).map(transfer).collect()
+        });
+    }
+}
+
 /// Times a landing block again and again, in turn with the blocks around it, since one sample
 /// would say little. Several payouts keep pace, since an endless loop takes all the spare units,
 /// so a whole group of them lands in that block.
@@ -337,6 +384,9 @@ fn main() {
     }
     if wanted("payout") {
         payout(chain.clone());
+    }
+    if wanted("tokens") {
+        tokens(chain.clone());
     }
     if wanted("landing") {
         landing("one payout to all", chain.clone(), 1, accounts as u32);

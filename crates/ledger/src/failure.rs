@@ -134,6 +134,20 @@ pub enum Cause {
     OverMaxPrice { unit_price: Amount, max_price: Amount },
     #[error("it needs {needed} base units and the sender had {available}: add money, or send less{}", SponsorLimit::remark(Some(*.limit)))]
     Unsponsored { needed: Amount, available: Amount, limit: SponsorLimit },
+    #[error(
+        "it needs {needed} base units of the token {token}, and the sender had {available}: check the \
+         token's address, or send less"
+    )]
+    LacksTokens { token: Address, needed: Amount, available: Amount },
+    #[error(
+        "the contract tried to pay or burn {amount} base units of the token {token} with {available} left. \
+         It can spend only what it had when the transaction began, and what it has accepted"
+    )]
+    TokenOverdraft { token: Address, amount: Amount, available: Amount },
+    #[error("the method does not accept tokens, so they were returned: send the call without them")]
+    TokensRefused,
+    #[error("the contract tried to mint more of its token than 128 bits can count")]
+    SupplyOverflow,
 }
 
 /// Why one contract's call of another fails the whole transaction.
@@ -146,7 +160,8 @@ pub enum BadCall {
     Reentry { contract: Address },
     #[error(
         "a call that calls other contracts must end within its first {first_run} units, theirs \
-         included, and so must one that checks a secret vote, apart from the check: do less at once"
+         included, and so must one that checks a secret vote, apart from the check: do less at once. From \
+         rules 6 on, one that only views them may go on, if its views have all ended by then"
     )]
     TooLong { first_run: Units },
     #[error(
@@ -341,7 +356,11 @@ impl Cause {
             Self::Denied { why, .. } => why.code(),
             Self::Keys(_) => "bad_key_change",
             Self::Expired { .. } => "expired",
-            Self::CannotPay { .. } | Self::Unsponsored { .. } => "cannot_pay",
+            Self::CannotPay { .. } | Self::Unsponsored { .. } | Self::LacksTokens { .. } => {
+                "cannot_pay"
+            }
+            Self::TokensRefused => "tokens_refused",
+            Self::SupplyOverflow => "supply_overflow",
             Self::AmountOverflow => "amount_overflow",
             Self::BadModule => "bad_module",
             Self::NoSuchContract { .. } => "no_such_contract",
@@ -351,7 +370,7 @@ impl Cause {
             Self::OutOfUnits { .. } => "out_of_units",
             Self::Trap(_) => "trap",
             Self::Message(_) => "message",
-            Self::Overdraft { .. } => "overdraft",
+            Self::Overdraft { .. } | Self::TokenOverdraft { .. } => "overdraft",
             Self::Limit(_) => "limit",
             Self::BadHandle => "bad_handle",
             Self::NotUtf8 => "not_utf8",
@@ -396,4 +415,5 @@ pub enum Limit {
     CallInputBytes,
     CallDepth,
     SumFuel,
+    Purses,
 }

@@ -37,7 +37,7 @@ mod world;
 
 pub use chain::apply::Begun;
 pub use chain::state::{Account, Contract, State};
-pub use engine::ledger::{Landing, Ledger};
+pub use engine::ledger::{Landing, Ledger, TokenPayments};
 pub use failure::{
     BadCall, BadKeyChange, BadReservation, BadUpgrade, Cause, Denial, Failure, Limit, Obstacle,
 };

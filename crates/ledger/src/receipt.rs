@@ -277,6 +277,8 @@ pub enum Kind {
         /// The id of its proposal.
         proposal: Hash,
     },
+    /// A transfer of tokens.
+    TransferToken,
 }
 
 /// What came of an officer's word on an order.
@@ -315,7 +317,7 @@ pub struct CallReceipt {
     pub output: Vec<u8>,
     /// The events, if it succeeded.
     pub events: Vec<Event>,
-    /// The accounts that the contract paid, in order, if it succeeded. They are not listed if they
+    /// The accounts that the contract paid, in coins or tokens, in order, if it succeeded. They are not listed if they
     /// are more than 256, nor under rules 1 to 3.
     pub payees: Option<Vec<Address>>,
     /// The other contracts that ran in it and could change something, in order, if it succeeded.

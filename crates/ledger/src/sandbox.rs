@@ -181,6 +181,11 @@ impl Sandbox {
         sound(self.state.balance(address))
     }
 
+    /// An address's balance in a token.
+    pub fn token_balance(&self, token: Address, address: Address) -> Amount {
+        sound(self.state.balance_in(Some(token), address))
+    }
+
     /// Runs a method for its output.
     pub fn view(
         &self,
@@ -331,8 +336,9 @@ impl Sandbox {
         }
         // The cuts decide which credits went through a layer, until those are folded. The first
         // sweep may begin in the middle.
-        block.world.accounts.layers.take_fresh();
-        (0..2).for_each(|_| _ = sound(block.world.accounts.fold(u64::MAX)));
+        sound(block.world.tokens.commit());
+        block.world.take_fresh();
+        (0..2).for_each(|_| _ = sound(block.world.fold(u64::MAX)));
         self.adopt(sound(block.seal()));
         Receipt { entry: Entry::Included, ..self.wait(transaction.id()) }
     }

@@ -57,6 +57,9 @@ fn terms_of(action: Action) -> Action {
         Action::Call(call) | Action::CallWithMemory { call, .. } => {
             Action::Call(Call { max_units: Units::ZERO, tip: Amount::ZERO, ..call })
         }
+        Action::CallWithTokens { call, tokens, .. } => {
+            terms_of(call.into()).with_tokens(Some(tokens))
+        }
         other => other,
     }
 }

@@ -18,6 +18,12 @@ pub const CONTRACTS: usize = 4;
 pub const FACTS: usize = 9;
 /// That of the accounts whose addresses begin like an earlier account's. A state may lack this link.
 pub const NAMESAKES: usize = 10;
+/// That of the tokens, by [`token_key`]. A state that has none lacks this link.
+pub const TOKENS: usize = 14;
+
+/// The position of the namesakes among the links of a token's row. Its first three are [`ACCOUNTS`],
+/// [`CREDITS`] and [`LAYERS`], as the root's are.
+pub const TOKEN_NAMESAKES: usize = 3;
 
 /// The position of a contract's storage among the links of its row.
 pub const STORAGE: usize = 1;
@@ -30,6 +36,16 @@ pub fn entry_key(key: &[u8]) -> Vec<u8> {
 /// The key of an account's row among the [`NAMESAKES`].
 pub fn namesake_key(address: Address) -> [u8; 32] {
     Hash::of(&address.0).0
+}
+
+/// The same among a token's. It ends in the address, so that holders can be listed.
+pub fn token_namesake_key(address: Address) -> Vec<u8> {
+    [namesake_key(address), address.0].concat()
+}
+
+/// The key of a token's row among the [`TOKENS`].
+pub fn token_key(token: Address) -> Vec<u8> {
+    [&[0], &token.0[..]].concat()
 }
 
 /// The key among the [`FACTS`] of the decision that starts this epoch.

@@ -11,8 +11,8 @@ const MAX_OUTPUT_BYTES: usize = 4096;
 /// Another contract, which sees this one as its caller.
 ///
 /// Its method runs at once, and what it does lands together with this call or not at all. If it fails,
-/// so does this call. A call that uses this must end within its first run, which is 2,000 units by
-/// default, those of every callee included. A contract that is waiting for a callee cannot be called.
+/// so does this call. A call that uses `call` or `pay` must end within its first run, which is 2,000 units
+/// by default, those of every callee included. A contract that is waiting for a callee cannot be called.
 ///
 /// `arguments` is a tuple of the method's arguments, and `R` is the type of its result.
 #[derive(Debug, Clone, Copy)]
@@ -34,7 +34,7 @@ impl Callee {
         self.invoke(method, arguments, Some(value.0))
     }
 
-    /// Runs a view of any contract, also one that is locked. It changes nothing.
+    /// Runs a view of any contract, also one that is locked. A long call can do so within its first run.
     pub fn view<R: BorshDeserialize>(self, method: &str, arguments: &impl BorshSerialize) -> R {
         self.invoke(method, arguments, None)
     }

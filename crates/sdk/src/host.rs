@@ -231,3 +231,64 @@ pub(crate) mod pure {
         eprintln!("{text}");
     }
 }
+
+/// The functions for tokens.
+pub(crate) mod token {
+    mod raw {
+        imports! {
+            fn token_transfer(token: *const u8, to: *const u8, amount: *const u128);
+            fn token_mint(to: *const u8, amount: *const u128);
+            fn token_burn(amount: *const u128);
+            fn token_balance(token: *const u8, holder: *const u8, out: *mut u128);
+            fn token_supply(token: *const u8, out: *mut u128);
+            fn token_next(token: *const u8, position: *mut super::Position, out: *mut u128) -> u32;
+            fn token_accept(out: *mut super::Attached) -> u32;
+        }
+    }
+
+    /// How far a list of holders has come.
+    #[derive(Default)]
+    #[repr(C)]
+    pub(crate) struct Position {
+        part: u8,
+        pub(crate) holder: [u8; 32],
+    }
+
+    #[derive(Default)]
+    #[repr(C)]
+    struct Attached([u8; 32], u128);
+
+    pub(crate) fn transfer(token: &[u8; 32], to: &[u8; 32], amount: u128) {
+        unsafe { raw::token_transfer(token.as_ptr(), to.as_ptr(), &amount) }
+    }
+
+    pub(crate) fn mint(to: &[u8; 32], amount: u128) {
+        unsafe { raw::token_mint(to.as_ptr(), &amount) }
+    }
+
+    pub(crate) fn burn(amount: u128) {
+        unsafe { raw::token_burn(&amount) }
+    }
+
+    pub(crate) fn balance(token: &[u8; 32], holder: &[u8; 32]) -> u128 {
+        let mut out = 0;
+        unsafe { raw::token_balance(token.as_ptr(), holder.as_ptr(), &mut out) };
+        out
+    }
+
+    pub(crate) fn supply(token: &[u8; 32]) -> u128 {
+        let mut out = 0;
+        unsafe { raw::token_supply(token.as_ptr(), &mut out) };
+        out
+    }
+
+    pub(crate) fn next(token: &[u8; 32], position: &mut Position) -> Option<u128> {
+        let mut out = 0;
+        (unsafe { raw::token_next(token.as_ptr(), position, &mut out) } != 0).then_some(out)
+    }
+
+    pub(crate) fn accept() -> Option<([u8; 32], u128)> {
+        let mut out = Attached::default();
+        (unsafe { raw::token_accept(&mut out) } != 0).then_some((out.0, out.1))
+    }
+}

@@ -52,6 +52,7 @@ mod money;
 #[cfg(target_arch = "wasm32")]
 mod runtime;
 pub mod storage;
+mod token;
 
 pub use borsh;
 pub use call::{Context, Event, OrFail, context, debug_with, emit, fail, fail_with, transfer};
@@ -68,6 +69,7 @@ pub use math::{
 };
 #[cfg(target_arch = "wasm32")]
 pub use money::{Address, Amount};
+pub use token::{Holders, Token};
 
 /// What most contracts need.
 pub mod prelude {
@@ -79,7 +81,7 @@ pub mod prelude {
 
     pub use crate::storage::{ForeignMap, ForeignValue, Map, Snapshot, Value};
     pub use crate::{
-        Address, Amount, Callee, OrFail, collection, context, contract, data, debug, emit, fail,
-        hash, hash_of, mul_div, require, transfer,
+        Address, Amount, Callee, OrFail, Token, collection, context, contract, data, debug, emit,
+        fail, hash, hash_of, mul_div, require, transfer,
     };
 }

@@ -12,10 +12,10 @@ use marrowgate_types::{
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::relay;
 use crate::setup::{CROWDED_UNITS, USERS, address, key, pick};
 use crate::worker::{CODE, Work, version};
 use crate::{Cluster, Setup, members};
+use crate::{issuer, relay};
 
 /// What the last release deploys as a treasury. The move to the current rules replaces it.
 const RELEASED_TREASURY: [&[u8]; 3] = [
@@ -39,6 +39,8 @@ pub struct Clients {
     pub(crate) large_rivals: bool,
     /// Whether it includes that of members' accounts.
     members: bool,
+    /// The token that it deals in, if any.
+    token: Option<Address>,
     /// The fund's basis, as its officer last read it.
     pub(crate) basis: Basis,
 }
@@ -83,6 +85,7 @@ impl Clients {
             calls: true,
             large_rivals: false,
             members: false,
+            token: None,
             basis: Basis::FIRST,
         }
     }
@@ -170,6 +173,13 @@ impl Clients {
         cluster.submit(0, bodies.into_iter().map(signed).collect());
     }
 
+    pub(crate) fn issue_token(&mut self, cluster: &mut Cluster) {
+        let deployment = self.body(address("user", 0), issuer::deployment());
+        let token = *self.token.insert(Address::of_contract(deployment.sender, deployment.nonce));
+        let first = issuer::Payout { payees: 0, traps: false }.call(token);
+        cluster.submit(0, vec![signed(deployment), self.next(first.into())]);
+    }
+
     fn body_of(&mut self, (sender, key, action): members::Act) -> Body {
         Body { key, ..self.body(sender, action) }
     }
@@ -198,6 +208,12 @@ impl Clients {
     fn draw(&mut self, cluster: &mut Cluster) -> Body {
         if self.members && cluster.random.random_ratio(2, 3) {
             return self.body_of(members::draw(self.chain, cluster));
+        }
+        if let Some(token) = self.token.filter(|_| cluster.random.random()) {
+            let sender = address("user", cluster.random.random_range(0..USERS));
+            let action =
+                issuer::draw(token, sender, cluster.audit.final_state(), &mut cluster.random);
+            return self.body(sender, action);
         }
         let expires = cluster.now().after_ms(cluster.slot_ms());
         let Cluster { random, setup, audit, .. } = cluster;

@@ -18,6 +18,10 @@ macro_rules! seen {
             pub const OF_MEMBERS: [Self; 4] =
                 [Self::Sponsored, Self::SponsoredWait, Self::Denied, Self::TakenBack];
 
+            /// Those that only a run with a token reaches.
+            pub const OF_TOKENS: [Self; 3] =
+                [Self::TokenPayout, Self::TokenPayoutCancelled, Self::TokenTransfer];
+
             /// Those that only a run with an upgrade reaches.
             pub const OF_UPGRADES: [Self; 4] = [
                 Self::Migration,
@@ -211,6 +215,9 @@ seen! {
     SponsoredWait: "sponsored call waited or ran long",
     Denied: "key denied in a block",
     TakenBack: "unclaimed money taken back",
+    TokenPayout: "payout in a token landed through a layer",
+    TokenPayoutCancelled: "payout in a token cancelled as it ran",
+    TokenTransfer: "tokens sent beside a computation's step",
 }
 
 /// How often each thing was seen.

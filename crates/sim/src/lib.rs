@@ -20,6 +20,7 @@ mod cluster;
 mod counts;
 mod faults;
 mod history;
+mod issuer;
 mod lies;
 mod members;
 mod relay;
@@ -40,7 +41,7 @@ pub use run::{
     FIRST_SEED_FROM_RULES_5, FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY,
     FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES,
     FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_STORY,
-    FIRST_SEED_WITH_UPGRADE, Report, Run,
+    FIRST_SEED_WITH_TOKENS, FIRST_SEED_WITH_UPGRADE, Report, Run,
 };
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;

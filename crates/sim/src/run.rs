@@ -17,6 +17,8 @@ pub const FIRST_SEED_WITH_READ_ERRORS: u64 = 1_000_000;
 pub const FIRST_SEED_WITH_STARVATION: u64 = 1_250_000;
 /// The same for rivals that pay if they lose their nonce.
 pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
+/// From this seed to the next kind, half of the traffic concerns a token.
+pub const FIRST_SEED_WITH_TOKENS: u64 = 1_625_000;
 /// From this seed on, up to those with an upgrade, most of the traffic concerns members' accounts.
 pub const FIRST_SEED_WITH_MEMBERS: u64 = 1_750_000;
 /// From this seed on, a chain begins under rules 3, and is upgraded to rules 4 among its faults.
@@ -123,6 +125,10 @@ impl Run {
         let kinds = random.random_range(2..=Fault::ALL.len());
         let mut faults: Vec<_> = Fault::ALL.sample(&mut random, kinds).copied().collect();
         run.clients.large_rivals = seed >= FIRST_SEED_WITH_LARGE_RIVALS;
+        if (FIRST_SEED_WITH_TOKENS..FIRST_SEED_WITH_MEMBERS).contains(&seed) {
+            run.clients.issue_token(&mut run.cluster);
+            run.pass_ms(2 * slot_ms)?;
+        }
         if (FIRST_SEED_WITH_MEMBERS..FIRST_SEED_WITH_UPGRADE).contains(&seed) {
             run.await_that("the members' guardian is deployed", |run| {
                 let guardian = run.cluster.audit.final_state().code(Setup::worker(0));

@@ -76,12 +76,14 @@ impl Work {
     }
 
     pub(crate) fn credits(self) -> impl Iterator<Item = (Address, Amount)> {
-        (0..self.payees.min(self.rounds)).map(|round| {
-            let mut payee = [0; 32];
-            payee[..4].copy_from_slice(&round.to_le_bytes());
-            (Address(payee), Amount(1))
-        })
+        (0..self.payees.min(self.rounds)).map(|round| (payee(round), Amount(1)))
     }
+}
+
+pub(crate) fn payee(number: u32) -> Address {
+    let mut payee = [0; 32];
+    payee[..4].copy_from_slice(&number.to_le_bytes());
+    Address(payee)
 }
 
 /// The same call run in one piece. Its cost and its ending depend on the storage only by whether

@@ -33,4 +33,8 @@ pub(crate) enum Tag {
     Upgrade = 49,
     CallWithMemory = 50,
     ApproveUpgrade = 51,
+
+    // 64 to 79: tokens.
+    TransferToken = 64,
+    CallWithTokens = 65,
 }

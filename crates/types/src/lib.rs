@@ -63,6 +63,6 @@ pub use timeline::{Lineage, Restart, Timeline, TimelineTag};
 pub use transaction::{
     Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_MEMO_BYTES,
     MAX_MEMORY_MIB, MAX_METHOD_BYTES, MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES,
-    Oversized, PASSKEY_UNITS, Transaction, Transactions,
+    Oversized, PASSKEY_UNITS, Tokens, Transaction, Transactions,
 };
 pub use vote::{BadCertificate, Certificate, Phase, Vote};

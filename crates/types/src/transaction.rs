@@ -60,6 +60,8 @@ const TOP_UP_UNITS: Units = Units(2_000);
 const KEYS_UNITS: Units = Units(20);
 /// The same for checking a new key, and for the rows of an account that is claimed.
 const KEY_CHANGE_UNITS: Units = Units(100);
+/// The same for finding a token's balances, and writing two of them.
+const TOKEN_UNITS: Units = Units(32);
 /// The same for each account that a board's order lists.
 const LISTED_UNITS: u64 = 200;
 /// Validating the most awkward module takes this many times as long as transfers of its size.
@@ -84,6 +86,15 @@ pub struct Call {
     pub max_units: Units,
     /// An addition to the price of each unit, which moves a computation up the queue.
     pub tip: Amount,
+}
+
+/// An amount of one token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tokens {
+    /// The contract that issues it.
+    pub token: Address,
+    /// How many base units.
+    pub amount: Amount,
 }
 
 /// What a transaction does.
@@ -200,6 +211,24 @@ pub enum Action {
     } = Tag::CallWithMemory as u8,
     /// A step towards a change of the producers, the parameters, the steward or the rules.
     Change(ChangeStep) = Tag::Change as u8,
+    /// Moves tokens. No code runs, so no lock holds it up.
+    TransferToken {
+        /// The recipient, which may be a contract.
+        to: Address,
+        /// Which, and how many.
+        tokens: Tokens,
+        /// The reference, which anyone can read.
+        memo: Option<String>,
+    } = Tag::TransferToken as u8,
+    /// A call that brings tokens for its contract.
+    CallWithTokens {
+        /// The call.
+        call: Call,
+        /// They are returned if the call fails, which it does unless its method accepts them.
+        tokens: Tokens,
+        /// The most memory that it may have, if that is more than every call has.
+        max_memory_mib: Option<u16>,
+    } = Tag::CallWithTokens as u8,
 }
 
 /// A transaction without its signature.
@@ -295,6 +324,11 @@ impl Call {
         Hash(digest(b"upgr", &(self.contract, from, to, &self.method, &self.input)))
     }
 
+    /// The action that runs it with `tokens` attached.
+    pub fn with_tokens(self, tokens: Tokens) -> Action {
+        Action::Call(self).with_tokens(Some(tokens))
+    }
+
     /// The action that runs it with this much memory, or else with an ordinary call's.
     pub fn with_memory(self, max_memory_mib: Option<u16>) -> Action {
         match max_memory_mib {
@@ -313,7 +347,7 @@ impl Action {
         }
     }
 
-    /// The recipient and the amount, if it is a transfer of either kind.
+    /// The recipient and the amount, if it is a transfer of coins.
     pub fn payment(&self) -> Option<(Address, Amount)> {
         match *self {
             Self::Transfer { to, amount } | Self::TransferWithMemo { to, amount, .. } => {
@@ -323,11 +357,38 @@ impl Action {
         }
     }
 
+    /// The recipient, if it is a transfer of coins or of tokens.
+    pub fn recipient(&self) -> Option<Address> {
+        if let Self::TransferToken { to, .. } = *self { Some(to) } else { Some(self.payment()?.0) }
+    }
+
+    /// The sender's tokens that it moves: those of a transfer, or those attached to a call.
+    pub fn tokens(&self) -> Option<Tokens> {
+        match *self {
+            Self::TransferToken { tokens, .. } | Self::CallWithTokens { tokens, .. } => {
+                Some(tokens)
+            }
+            _ => None,
+        }
+    }
+
+    /// The same action with `tokens` attached, if it is a call and there are any.
+    pub fn with_tokens(self, tokens: Option<Tokens>) -> Self {
+        let max_memory_mib = self.max_memory_mib();
+        match (self, tokens) {
+            (Self::Call(call) | Self::CallWithMemory { call, .. }, Some(tokens)) => {
+                Self::CallWithTokens { call, tokens, max_memory_mib }
+            }
+            (other, _) => other,
+        }
+    }
+
     /// The call that it makes, if it runs a contract's code.
     pub fn call(&self) -> Option<&Call> {
         match self {
             Action::Call(call)
             | Action::CallWithMemory { call, .. }
+            | Action::CallWithTokens { call, .. }
             | Action::Upgrade { call, .. } => Some(call),
             _ => None,
         }
@@ -378,7 +439,11 @@ impl Action {
 
     /// A transfer's reference.
     pub fn memo(&self) -> Option<&str> {
-        if let Self::TransferWithMemo { memo, .. } = self { Some(memo) } else { None }
+        match self {
+            Self::TransferWithMemo { memo, .. } => Some(memo),
+            Self::TransferToken { memo, .. } => memo.as_deref(),
+            _ => None,
+        }
     }
 
     /// The same, to change it.
@@ -386,6 +451,7 @@ impl Action {
         match self {
             Action::Call(call)
             | Action::CallWithMemory { call, .. }
+            | Action::CallWithTokens { call, .. }
             | Action::Upgrade { call, .. } => Some(call),
             _ => None,
         }
@@ -395,7 +461,8 @@ impl Action {
     pub fn max_memory_mib(&self) -> Option<u16> {
         match *self {
             Action::CallWithMemory { max_memory_mib, .. } => Some(max_memory_mib),
-            Action::Upgrade { max_memory_mib, .. } => max_memory_mib,
+            Action::Upgrade { max_memory_mib, .. }
+            | Action::CallWithTokens { max_memory_mib, .. } => max_memory_mib,
             _ => None,
         }
     }
@@ -405,6 +472,9 @@ impl Action {
         match self {
             Action::Call(call) | Action::CallWithMemory { call, .. } => {
                 call.with_memory(max_memory_mib)
+            }
+            Action::CallWithTokens { call, tokens, .. } => {
+                Action::CallWithTokens { call, tokens, max_memory_mib }
             }
             Action::Upgrade { call, replaces, code, .. } => {
                 Action::Upgrade { call, replaces, code, max_memory_mib }
@@ -431,12 +501,13 @@ impl Action {
         }
     }
 
-    /// The sender's money that it moves: a transfer's amount, or what is attached to a call.
+    /// The sender's coins that it moves: a transfer's amount, or what is attached to a call.
     pub fn value(&self) -> Amount {
         match self {
             Action::Transfer { amount, .. } | Action::TransferWithMemo { amount, .. } => *amount,
             Action::Call(call)
             | Action::CallWithMemory { call, .. }
+            | Action::CallWithTokens { call, .. }
             | Action::Upgrade { call, .. } => call.value,
             Action::Deploy { .. }
             | Action::DeployUpgradable { .. }
@@ -449,6 +520,7 @@ impl Action {
             | Action::Keys(_)
             | Action::Guard { .. }
             | Action::Change(_)
+            | Action::TransferToken { .. }
             | Action::SetAuthority { .. } => Amount::ZERO,
         }
     }
@@ -466,8 +538,8 @@ impl Action {
             | Action::Keys(_)
             | Action::ApproveUpgrade { .. }
             | Action::SetAuthority { .. } => Ok(()),
-            Action::TransferWithMemo { memo, .. } => {
-                within("memo", "bytes", memo.len(), MAX_MEMO_BYTES)
+            Action::TransferWithMemo { .. } | Action::TransferToken { .. } => {
+                within("memo", "bytes", self.memo().map_or(0, str::len), MAX_MEMO_BYTES)
             }
             Action::Guard { motion, .. } => {
                 within("order", "entries", motion.order.length(), MAX_ORDER_MEMBERS)
@@ -482,6 +554,7 @@ impl Action {
             }
             Action::Call(call)
             | Action::CallWithMemory { call, .. }
+            | Action::CallWithTokens { call, .. }
             | Action::Upgrade { call, .. } => {
                 let code = self.code().map_or(0, <[u8]>::len);
                 within("module", "bytes", code, MAX_CODE_BYTES)?;
@@ -607,6 +680,8 @@ impl Transaction {
                         + Units(LISTED_UNITS * motion.order.length() as u64)
                 }
                 Action::Call(_) | Action::CallWithMemory { .. } => self.size_units() + CALL_UNITS,
+                Action::TransferToken { .. } => self.size_units() + TOKEN_UNITS,
+                Action::CallWithTokens { .. } => self.size_units() + CALL_UNITS + TOKEN_UNITS,
                 Action::Deploy { .. }
                 | Action::DeployUpgradable { .. }
                 | Action::Upgrade { .. } => Units(CODE_FACTOR * self.size_units().0),

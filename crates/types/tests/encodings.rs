@@ -129,6 +129,11 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
         Action::Guard { motion, approval: Some(0) },
     ];
     let call = by_tag[2].call().unwrap().clone();
+    let tokens = marrowgate_types::Tokens { token: contract, amount: value };
+    let of_tokens = [
+        Action::TransferToken { to: contract, tokens, memo: None },
+        call.clone().with_tokens(tokens),
+    ];
     let of_contracts = [
         Action::DeployUpgradable { code: Vec::new(), reads: Vec::new() },
         Action::Upgrade {
@@ -143,7 +148,8 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
     let by_tag = (0..).zip(by_tag).chain((16..).zip(of_members));
     let approval = marrowgate_types::ChangeStep::Approve { proposal: marrowgate_types::Hash::ZERO };
     let by_tag = by_tag.chain([(32, Action::Change(approval))]);
-    let by_tag = Vec::from_iter(by_tag.chain((48..).zip(of_contracts)));
+    let by_tag =
+        Vec::from_iter(by_tag.chain((48..).zip(of_contracts)).chain((64..).zip(of_tokens)));
     for tag in 0..=u8::MAX {
         if let Some((_, action)) = by_tag.iter().find(|it| it.0 == tag) {
             let bytes = encode(&body(action.clone()));

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use marrowgate_client::Trusted;
 use marrowgate_client::api::Level;
+use marrowgate_client::{Trusted, verify_balance_in};
 use marrowgate_types::{Address, Amount, Hash, Height};
 
 use crate::Global;
@@ -15,6 +15,9 @@ use crate::show::Fields;
 pub(crate) struct Args {
     /// The account [default: the address of --key]
     address: Option<Address>,
+    /// Show its balance in the token of this contract, in place of that in coins
+    #[arg(long, value_name = "ADDRESS")]
+    token: Option<Address>,
     /// The chain's genesis file. The node must then prove the balance against it
     #[arg(long, env = "MARROWGATE_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
@@ -31,6 +34,8 @@ pub(crate) struct Args {
 struct Balance {
     height: Height,
     address: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<Address>,
     balance: Amount,
     verified: bool,
 }
@@ -40,6 +45,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Some(address) => address,
         None => global.sender()?,
     };
+    let token = args.token;
     let genesis_file = args.genesis.filter(|_| args.at == Level::Final);
     let trusted = genesis_file.as_deref().map(marrowgate_node::read_genesis).transpose()?;
     let client = connect_to_show(global).await?.at(args.at);
@@ -47,13 +53,19 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Some(genesis) => {
             let (ours, theirs) = (genesis.chain(), client.status().await?.chain);
             let trusted = Trusted { genesis, committee: args.committee };
-            let proven = match client.verified_balance(address, trusted).await {
+            let claim = client.balance_proof_in(token, address).await;
+            let proven = match claim.and_then(|it| verify_balance_in(&it, token, address, trusted))
+            {
                 refused if ours != theirs => refused.context(format!(
                     "the genesis is of chain {ours}, and the node of {theirs}: check --genesis"
                 )),
                 checked => Ok(checked?),
             }?;
             (proven.height, proven.balance, genesis)
+        }
+        None if let Some(token) = token => {
+            let held = client.token_balance(token, address).await?;
+            (held.height, held.balance, client.genesis().await?)
         }
         None => {
             let account = client.account(address).await?;
@@ -70,8 +82,9 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let mut fields = Fields::default();
     fields
         .add("address", address)
+        .add_each("token", token)
         .add("balance", balance.to_coins(genesis.decimals()))
         .add("as of", format_args!("block {height}, which is {}", args.at))
         .add("proof", proof);
-    global.print(&Balance { height, address, balance, verified }, fields)
+    global.print(&Balance { height, address, token, balance, verified }, fields)
 }

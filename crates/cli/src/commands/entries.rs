@@ -19,6 +19,9 @@ const DAY_MS: u64 = 86_400_000;
 pub(crate) struct Entries {
     /// The account [default: that of --account or --key]
     address: Option<Address>,
+    /// List its entries in the token of this contract, in place of those in coins
+    #[arg(long, value_name = "ADDRESS")]
+    token: Option<Address>,
     #[command(flatten)]
     dates: Dates,
 }
@@ -47,7 +50,7 @@ fn parse_date(text: &str) -> Result<RangeInclusive<Timestamp>, &'static str> {
 }
 
 pub(crate) async fn run(
-    Entries { address, dates }: Entries,
+    Entries { address, token, dates }: Entries,
     global: &Global,
 ) -> anyhow::Result<()> {
     let address = address.map_or_else(|| global.sender().context("name an address"), Ok)?;
@@ -56,8 +59,12 @@ pub(crate) async fn run(
     ensure!(from <= to, "--from is after --to");
     let client = connect(global).await?;
     let decimals = client.params().await?.decimals;
+    if let Some(token) = token {
+        // A mistyped token would have an empty history.
+        client.token(token).await?;
+    }
     // Nothing is printed until all is read, so that a failure leaves no list that looks whole.
-    let (entries, height) = client.entries_between(address, from..=to).await?;
+    let (entries, height) = client.entries_in(token, address, from..=to).await?;
     if global.json {
         return global
             .print(&json!({ "address": address, "height": height, "entries": entries }), "");

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{ErrorCode, Level};
 use marrowgate_client::{Client, Error};
 use marrowgate_treasury::strands;
-use marrowgate_types::{Action, Address, Amount, MAX_MEMO_BYTES};
+use marrowgate_types::{Action, Address, Amount, MAX_MEMO_BYTES, Tokens};
 
 use crate::Global;
 use crate::send::{NameArgs, Session, WaitArgs};
@@ -17,6 +17,9 @@ pub(crate) struct Args {
     address: Address,
     /// How much, in coins, such as 12.50
     amount: String,
+    /// Send the token of this contract in place of coins. Its amounts have the same decimals
+    #[arg(long, value_name = "ADDRESS")]
+    token: Option<Address>,
     /// A reference for the recipient, of at most 32 bytes. Anyone can read it, for good
     #[arg(long, value_name = "TEXT", value_parser = memo)]
     memo: Option<String>,
@@ -40,7 +43,32 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let memo = args.memo.filter(|it| !it.is_empty());
     let reference = memo.as_ref().map(|it| format!(" for {it:?}")).unwrap_or_default();
     let words = format!("transfer {} to {to}{reference}", amount.to_coins(session.params.decimals));
-    session.pay(args.name, words, Action::transfer(to, amount, memo), async |it| Ok(it)).await
+    let (words, action) = match args.token {
+        None => (words, Action::transfer(to, amount, memo)),
+        Some(token) => {
+            refuse_stranding_tokens(&session.client.at(Level::Confirmed), to).await?;
+            let tokens = Tokens { token, amount };
+            (format!("{words} in the token {token}"), Action::TransferToken { to, tokens, memo })
+        }
+    };
+    session.pay(args.name, words, action, async |it| Ok(it)).await
+}
+
+/// Refuses a contract whose module does not even name a function that could spend tokens.
+async fn refuse_stranding_tokens(client: &Client, to: Address) -> anyhow::Result<()> {
+    let code = match client.code(to).await {
+        // A gateway shows no code.
+        Err(error) if error.code() == Some(ErrorCode::NotFound) || client.has_met_gateway() => {
+            return Ok(());
+        }
+        code => code.context("nothing was sent")?,
+    };
+    let names = |name: &str| code.windows(name.len()).any(|it| it == name.as_bytes());
+    ensure!(
+        names("token_transfer") || names("token_burn"),
+        "nothing was sent, because {to} is a contract that cannot spend tokens, so they would be stranded"
+    );
+    Ok(())
 }
 
 /// What a node that is cut off, or whose chain has halted, can say of `to`. A contract that it knows

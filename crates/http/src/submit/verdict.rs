@@ -191,7 +191,7 @@ pub(super) fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
         WrongChain { .. } => ErrorCode::WrongChain,
         NonceUsed { .. } => ErrorCode::NonceUsed,
         Expired { .. } => ErrorCode::Expired,
-        CannotPay { .. } | AmountOverflow => ErrorCode::CannotPay,
+        CannotPay { .. } | LacksTokens(_) | AmountOverflow => ErrorCode::CannotPay,
         BadModule(_) => ErrorCode::BadModule,
         CannotChange(_) | BadChange(_) => ErrorCode::CannotChange,
         NotInRules | NoBasis | OverMaxPrice(_) => ErrorCode::BadRequest,

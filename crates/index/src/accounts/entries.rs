@@ -3,6 +3,7 @@
 //! A transaction counts in the block in which it ends. So an account's entries add up to its balance
 //! and to what its open calls have set aside. The fee account's income counts as it arrives.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,11 +17,11 @@ use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Height, Timestamp};
 
 use super::flaws::{Flaws, start_of};
-use super::keys::{Rows, place_of};
+use super::keys::{Holding, Rows, place_of};
 use super::page::EntryPosition;
 use super::payouts::{self, LARGE_CREDITS};
 use crate::IndexError;
-use crate::index::{Hints, Key, Location};
+use crate::index::{Hints, Location};
 
 /// A page reads at most this many blocks whose lines are no longer kept, so it may end before its limit.
 pub(super) const PAGE_BLOCKS: usize = 64;
@@ -31,33 +32,75 @@ pub(super) type Moved = (Reason, Change, Option<Address>);
 /// The same for a call, with its reference if the receipt does not tell that.
 pub(super) type Noted = (Moved, Option<String>);
 
+/// What a call moved in one token, or else in coins.
+pub(super) struct Moves<'a> {
+    pub(super) token: Option<Address>,
+    contract: Address,
+    /// What its sender attached.
+    value: Amount,
+    /// What its own contract paid.
+    pub(super) credits: &'a [(Address, Amount)],
+    /// What contracts that called each other paid.
+    payments: Cow<'a, [Payments]>,
+    /// What the token's issuer minted and burned.
+    issued: Option<(Address, Amount, Amount)>,
+}
+
+impl<'a> Moves<'a> {
+    /// Those in coins, and then those in each token.
+    pub(super) fn of(landing: &'a Landing) -> impl Iterator<Item = Self> {
+        let Landing { contract, value, ref credits, ref payments, attached, ref tokens, .. } =
+            *landing;
+        let coins =
+            Self { token: None, contract, value, credits, payments: payments.into(), issued: None };
+        // A contract that accepts tokens has an entry for them.
+        let in_tokens = tokens.iter().map(|it| it.token).sorted().dedup().map(move |token| {
+            let all = || tokens.iter().filter(move |it| it.token == token);
+            let of_callees = all().filter(|it| it.payer != contract);
+            Self {
+                token: Some(token),
+                contract,
+                value: attached.filter(|it| it.token == token).map_or(Amount::ZERO, |it| it.amount),
+                credits: all().find(|it| it.payer == contract).map_or(&[], |it| &it.credits),
+                payments: of_callees
+                    .map(|it| Payments { payer: it.payer, credits: it.credits.clone(), memo: None })
+                    .collect(),
+                issued: all().find(|it| it.payer == token).map(|it| (token, it.minted, it.burned)),
+            }
+        });
+        [coins].into_iter().chain(in_tokens)
+    }
+}
+
 /// What a call moved as it landed, by account, and numbered within each. An other end that is the contract is
 /// left out, since a payout has many, and its receipt names that. The credits of a [large payout](payouts) are
 /// left out too.
 pub(super) fn landed<'a>(
-    landing: &'a Landing,
+    moves: &'a Moves<'a>,
     receipt: &Receipt,
     late_memo: Option<&'a str>,
 ) -> impl Iterator<Item = (Address, u32, (Moved, Option<&'a str>))> {
-    let Landing { contract, value, ref credits, .. } = *landing;
+    let Moves { contract, value, credits, issued, .. } = *moves;
     let paid = credits.iter().map(|&(_, amount)| amount).sum();
     let payee = credits.first().filter(|_| credits.len() == 1).map(|&(to, _)| to);
+    let (issuer, minted, burned) = issued.unwrap_or((contract, Amount::ZERO, Amount::ZERO));
     let own = [
         (receipt.sender, (Reason::Value, Change::Out(value), None)),
         (contract, (Reason::Value, Change::In(value), Some(receipt.sender))),
+        (issuer, (Reason::Minted, Change::In(minted), None)),
+        (issuer, (Reason::Burned, Change::Out(burned), None)),
         (contract, (Reason::Payment, Change::Out(paid), payee)),
     ];
-    let credits = if credits.len() < LARGE_CREDITS { &credits[..] } else { &[] };
+    let credits = if credits.len() < LARGE_CREDITS { credits } else { &[] };
     let credits =
         credits.iter().map(|&(to, amount)| (to, (Reason::Payment, Change::In(amount), None)));
-    let between_contracts =
-        landing.payments.iter().flat_map(|Payments { payer, credits, memo }| {
-            credits.iter().flat_map(|&(to, amount)| {
-                let paid = (to, (Reason::Payment, Change::In(amount), Some(*payer)));
-                [(*payer, (Reason::Payment, Change::Out(amount), Some(to))), paid]
-                    .map(|(address, moved)| (address, (moved, memo.as_deref())))
-            })
-        });
+    let between_contracts = moves.payments.iter().flat_map(|Payments { payer, credits, memo }| {
+        credits.iter().flat_map(|&(to, amount)| {
+            let paid = (to, (Reason::Payment, Change::In(amount), Some(*payer)));
+            [(*payer, (Reason::Payment, Change::Out(amount), Some(to))), paid]
+                .map(|(address, moved)| (address, (moved, memo.as_deref())))
+        })
+    });
     own.into_iter()
         .sorted_by_key(|it| it.0)
         .merge_by(credits, |one, other| one.0 <= other.0)
@@ -115,11 +158,11 @@ impl Statements {
     /// earlier ones there. The index reads only forwards, so the place is found by halving.
     pub(super) fn start_of_latest(
         &self,
-        address: Address,
+        holding: Holding,
         Range { start, end }: Range<u64>,
         limit: usize,
     ) -> Result<(u64, bool), IndexError> {
-        let since = |from| self.places(address, from..end, limit).map(|it| it.0);
+        let since = |from| self.places(holding, from..end, limit).map(|it| it.0);
         let against_a_page = |places: &BTreeSet<_>| {
             places.len().cmp(&limit).max(self.old_blocks(places).count().cmp(&PAGE_BLOCKS))
         };
@@ -150,12 +193,12 @@ impl Statements {
     /// Then what large payouts paid at those.
     pub(super) fn places(
         &self,
-        address: Address,
+        holding: Holding,
         range: Range<u64>,
         limit: usize,
     ) -> Result<Places, IndexError> {
         let [start, end] = [range.start, range.end].map(Location::unpack);
-        let (kind, mut places) = (Rows::Payments(address), BTreeSet::new());
+        let (kind, mut places) = (Rows::Payments(holding), BTreeSet::new());
         let rows_from = |place| self.payments.range(&kind.prefix(), &kind.key(place));
         let mut rows = rows_from(start);
         while places.len() <= limit
@@ -172,19 +215,19 @@ impl Statements {
             }
         }
         let mut credits = BTreeMap::new();
-        for credit in payouts::paid_to(&self.payments, address, start).take(limit + 1) {
+        for credit in payouts::paid_to(&self.payments, holding, start).take(limit + 1) {
             let (place, amount, late_memo) = credit?;
             credits.insert(place, ((Reason::Payment, Change::In(amount), None), late_memo));
         }
-        places.extend(self.hints.from(Key::Account(address), start, limit + 1)?);
+        places.extend(self.hints.from(holding.key(), start, limit + 1)?);
         places.extend(credits.keys());
         places.retain(|&place| place < end);
         Ok((places, credits))
     }
 
-    pub(super) fn allocations(&self, address: Address) -> Vec<AccountEntry> {
+    pub(super) fn allocations(&self, holding: Holding) -> Vec<AccountEntry> {
         let genesis = self.state.ledger().genesis();
-        let own = genesis.allocations.iter().filter(|it| it.address == address);
+        let own = genesis.allocations.iter().filter(|it| holding == it.address.into());
         own.map(|allocation| AccountEntry {
             height: Height::ZERO,
             time: genesis.time,

@@ -5,24 +5,46 @@
 
 use borsh::BorshDeserialize;
 use marrowgate_state::Value;
-use marrowgate_types::{Address, Height};
+use marrowgate_types::{Address, Hash, Height, encode};
 
 use crate::IndexError;
-use crate::index::Location;
+use crate::index::{Key, Location};
+
+/// One account's balance in a token, or else in coins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holding {
+    /// The account.
+    pub address: Address,
+    /// The contract that issues the token.
+    pub token: Option<Address>,
+}
+
+impl From<Address> for Holding {
+    fn from(address: Address) -> Self {
+        Self { address, token: None }
+    }
+}
+
+impl Holding {
+    /// The key of its hints.
+    pub(super) fn key(self) -> Key {
+        self.token.map_or(Key::Account(self.address), |token| Key::Holder(token, self.address))
+    }
+}
 
 /// A kind of row, and what its keys have before their place in the chain.
 #[derive(Clone, Copy)]
 pub(super) enum Rows {
     /// What calls moved to or from an account, with [one row](payment_key) for each entry.
-    Payments(Address),
+    Payments(Holding),
     /// The events that a contract made in each call.
     Events(Address),
     /// Where each group of [lines](super::lines) lies.
     Lines,
-    /// The large [payouts](super::payouts).
-    Payouts,
+    /// The large [payouts](super::payouts) in a token, or else in coins.
+    Payouts(Option<Address>),
     /// Their groups of credits.
-    Credits,
+    Credits(Option<Address>),
     /// Each block's [stamp](super::stamps).
     Stamps,
 }
@@ -35,12 +57,17 @@ impl Rows {
     /// What all their keys begin with, and no others.
     pub(super) fn prefix(self) -> Vec<u8> {
         match self {
-            Self::Payments(account) => [&[1], &account.0[..]].concat(),
+            Self::Payments(Holding { address, token: None }) => [&[1], &address.0[..]].concat(),
             Self::Events(contract) => [&[2], &contract.0[..]].concat(),
             Self::Lines => vec![3],
-            Self::Payouts => vec![4],
-            Self::Credits => vec![5],
+            Self::Payouts(None) => vec![4],
+            Self::Credits(None) => vec![5],
             Self::Stamps => vec![6],
+            Self::Payments(Holding { address, token: Some(token) }) => {
+                [&[7], &Hash::of(&encode(&(token, address))).0[..]].concat()
+            }
+            Self::Payouts(Some(token)) => [&[8], &token.0[..]].concat(),
+            Self::Credits(Some(token)) => [&[9], &token.0[..]].concat(),
         }
     }
 
@@ -50,7 +77,7 @@ impl Rows {
 }
 
 /// The key of one among all that a call moved to or from an account.
-pub(super) fn payment_key(account: Address, place: Location, number: u32) -> Vec<u8> {
+pub(super) fn payment_key(account: Holding, place: Location, number: u32) -> Vec<u8> {
     [&Rows::Payments(account).key(place)[..], &number.to_be_bytes()].concat()
 }
 
@@ -58,7 +85,7 @@ pub(super) fn payment_key(account: Address, place: Location, number: u32) -> Vec
 pub(super) fn height_of(key: &[u8]) -> Option<Height> {
     let prefix = match key.first()? {
         0 => return None,
-        1 | 2 => 1 + size_of::<Address>(),
+        1 | 2 | 7..=9 => 1 + size_of::<Address>(),
         _ => 1,
     };
     place_of(key.get(..prefix + size_of::<u64>())?).map(|it| it.height)
@@ -84,11 +111,14 @@ mod tests {
         let kinds = |byte| {
             let address = Address([byte; 32]);
             [
-                Rows::Payments(address),
+                Rows::Payments(address.into()),
+                Rows::Payments(Holding { address, token: Some(address) }),
                 Rows::Events(address),
                 Rows::Lines,
-                Rows::Payouts,
-                Rows::Credits,
+                Rows::Payouts(None),
+                Rows::Payouts(Some(address)),
+                Rows::Credits(None),
+                Rows::Credits(Some(address)),
                 Rows::Stamps,
             ]
             .map(|rows| rows.prefix()[0])

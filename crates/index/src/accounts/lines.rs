@@ -23,7 +23,7 @@ use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Action, Address, Amount, Height, Ranges, Timestamp, TxId, encode};
 
 use super::entries::Moved;
-use super::keys::{Rows, decoded};
+use super::keys::{Holding, Rows, decoded};
 use crate::IndexError;
 use crate::index::Location;
 
@@ -85,11 +85,25 @@ pub(super) enum Line {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Effect {
     /// `from` is left out if it paid the fee.
-    Transfer { from: Option<Address>, to: Address, amount: Short },
+    Transfer {
+        from: Option<Address>,
+        to: Address,
+        amount: Short,
+    },
     /// What a call moved is in the tree of payments.
-    Call { contract: Address },
+    Call {
+        contract: Address,
+    },
     /// Only a board's order moves anything: from whom, to whom and how much.
-    Other { taken_back: Vec<(Address, Address, Amount)> },
+    Other {
+        taken_back: Vec<(Address, Address, Amount)>,
+    },
+    TransferToken {
+        token: Address,
+        from: Address,
+        to: Address,
+        amount: Short,
+    },
 }
 
 impl Line {
@@ -98,7 +112,8 @@ impl Line {
             return Self::Open;
         }
         let (id, payer) = (receipt.id, receipt.payer());
-        let is_paid = receipt.kind == Kind::Transfer && receipt.status == Status::Succeeded;
+        let is_paid = matches!(receipt.kind, Kind::Transfer | Kind::TransferToken)
+            && receipt.status == Status::Succeeded;
         let transfer = actions.get(&id).filter(|_| is_paid);
         let (effect, memo) = match (receipt.call(), transfer.and_then(|it| it.payment())) {
             (Some(call), _) => (Effect::Call { contract: call.contract }, call.memo()),
@@ -106,6 +121,12 @@ impl Line {
                 let (from, amount) =
                     (Some(receipt.sender).filter(|&it| it != payer), Short(amount));
                 (Effect::Transfer { from, to, amount }, transfer.and_then(|it| it.memo()))
+            }
+            (None, None)
+                if let Some(&action @ &Action::TransferToken { to, tokens, .. }) = transfer =>
+            {
+                let (token, from, amount) = (tokens.token, receipt.sender, Short(tokens.amount));
+                (Effect::TransferToken { token, from, to, amount }, action.memo())
             }
             (None, None) => (Effect::Other { taken_back: receipt.taken_back().to_vec() }, None),
         };
@@ -120,29 +141,38 @@ impl Line {
     }
 
     /// The balances that it shows to have changed.
-    pub(super) fn changes(&self) -> Vec<(Address, Moved)> {
+    pub(super) fn changes(&self) -> Vec<(Holding, Moved)> {
         let mut changes = Vec::with_capacity(3);
-        let ends = |reason, from, to, amount| {
+        let ends = |reason, token, from, to, amount| {
             [
-                (from, (reason, Change::Out(amount), Some(to))),
-                (to, (reason, Change::In(amount), Some(from))),
+                (Holding { address: from, token }, (reason, Change::Out(amount), Some(to))),
+                (Holding { address: to, token }, (reason, Change::In(amount), Some(from))),
             ]
         };
         match *self {
             Self::Open => {}
             Self::Income { account, amount } => {
-                changes.push((account, (Reason::Fees, Change::In(amount.0), None)));
+                changes.push((account.into(), (Reason::Fees, Change::In(amount.0), None)));
             }
             Self::Ended { payer, fee, ref effect, .. } => {
-                changes.push((payer, (Reason::Fee, Change::Out(fee.0), None)));
+                changes.push((payer.into(), (Reason::Fee, Change::Out(fee.0), None)));
                 match *effect {
                     Effect::Transfer { from, to, amount } => {
-                        changes.extend(ends(Reason::Transfer, from.unwrap_or(payer), to, amount.0));
+                        changes.extend(ends(
+                            Reason::Transfer,
+                            None,
+                            from.unwrap_or(payer),
+                            to,
+                            amount.0,
+                        ));
+                    }
+                    Effect::TransferToken { token, from, to, amount } => {
+                        changes.extend(ends(Reason::Transfer, Some(token), from, to, amount.0));
                     }
                     Effect::Call { .. } => {}
                     Effect::Other { ref taken_back } => {
                         for &(from, to, amount) in taken_back {
-                            changes.extend(ends(Reason::TakenBack, from, to, amount));
+                            changes.extend(ends(Reason::TakenBack, None, from, to, amount));
                         }
                     }
                 }

@@ -27,7 +27,7 @@ use super::entries::Moved;
 use super::events::{self, Row};
 use super::flaws::{Flaws, start_of};
 use super::folder::Folder;
-use super::keys::{Rows, TIP, decoded, payment_key, place_of};
+use super::keys::{Holding, Rows, TIP, decoded, payment_key, place_of};
 use super::replay::{DIRTY_BYTES, MAX_ADVANCE_TIME};
 use super::{lines, payouts, stamps};
 use crate::IndexError;
@@ -298,8 +298,8 @@ impl Migration {
             let listing = || payouts::listing(late.map(|it| &*it.1));
             let (kind, prefix, value) = match key {
                 _ if key.starts_with(LINES) => (Rows::Lines, LINES.len(), value),
-                _ if key.starts_with(b"payouts") => (Rows::Payouts, 7, listing()),
-                _ if key.starts_with(&[0xff; 33]) => (Rows::Credits, 33, value),
+                _ if key.starts_with(b"payouts") => (Rows::Payouts(None), 7, listing()),
+                _ if key.starts_with(&[0xff; 33]) => (Rows::Credits(None), 33, value),
                 _ => return Err(IndexError::Unreadable),
             };
             rows.push((under(kind, prefix), Some(value)));
@@ -315,7 +315,7 @@ impl Migration {
             let is_own = |called| reason != Reason::Payment || payer.is_none_or(|it| it == called);
             let memo = late.filter(|it| is_own(it.0)).map(|it| &it.1);
             let row = Value::new(encode(&(moved, memo)));
-            rows.push((payment_key(account, place, number), Some(row)));
+            rows.push((payment_key(Holding::from(account), place, number), Some(row)));
         }
         Ok(())
     }

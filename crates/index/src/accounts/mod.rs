@@ -40,6 +40,7 @@ pub use self::events::{EventPosition, EventQuery, ListedEvent};
 use self::flaws::Flaws;
 use self::folder::Folder;
 pub use self::inspect::Inspection;
+pub use self::keys::Holding;
 use self::migrate::Migration;
 pub use self::page::{EntryPosition, Page, Side};
 pub use self::replay::Rehearsal;

@@ -17,7 +17,7 @@ use marrowgate_types::{Address, Height};
 use super::cursor::Position;
 use super::entries::{Noted, PAGE_BLOCKS, Statements};
 use super::flaws::{holes, start_of};
-use super::keys::{Rows, decoded, payment_key};
+use super::keys::{Holding, Rows, decoded, payment_key};
 use super::lines::{Effect, Line, LineReader, Recall, lines_of};
 use crate::index::Location;
 use crate::{BlockReader, IndexError};
@@ -100,10 +100,13 @@ impl Changes {
         self.of_line.len() as u32 + self.rows + u32::from(self.credit.is_some())
     }
 
-    fn entry(&self, address: Address, ((reason, amount, other), noted): Noted) -> AccountEntry {
-        let is_payout = matches!((reason, amount), (Reason::Payment, Change::Out(_)));
+    fn entry(&self, holding: Holding, ((reason, amount, other), noted): Noted) -> AccountEntry {
+        let is_payout = matches!(
+            (reason, amount),
+            (Reason::Payment, Change::Out(_)) | (Reason::Minted | Reason::Burned, _)
+        );
         let counterparty = other.or(self.contract.filter(|_| !is_payout));
-        let payer = if is_payout { Some(address) } else { counterparty };
+        let payer = if is_payout { Some(holding.address) } else { counterparty };
         let is_of_callee = reason == Reason::Payment && payer != self.contract;
         let memo = if is_of_callee { noted } else { self.common.memo.clone().or(noted) };
         AccountEntry { reason, amount, counterparty, memo, ..self.common }
@@ -115,7 +118,7 @@ impl Statements {
     pub fn page(
         &self,
         reader: &BlockReader,
-        address: Address,
+        holding: impl Into<Holding>,
         side: Side,
         limit: usize,
     ) -> Result<Page, IndexError> {
@@ -126,22 +129,23 @@ impl Statements {
             lines.extend(Line::income(&block, &self.state));
             Ok((block.block.time, lines))
         };
-        self.page_with(&recall, address, side, limit)
+        self.page_with(&recall, holding, side, limit)
     }
 
     pub(super) fn page_with(
         &self,
         recall: Recall<'_>,
-        address: Address,
+        holding: impl Into<Holding>,
         side: Side,
         limit: usize,
     ) -> Result<Page, IndexError> {
+        let holding = holding.into();
         let top = EntryPosition(start_of(self.height.0 + 1), 0);
         match side {
             Side::From(from) => {
                 let hole = holes(&self.flaws.entries, from.0..top.0).next();
                 let end = hole.as_ref().map_or(top, |it| EntryPosition(it.start, 0));
-                let page = self.read(recall, address, from..end.max(from), limit, false)?;
+                let page = self.read(recall, holding, from..end.max(from), limit, false)?;
                 match hole {
                     Some(hole) if page.next == from => Err(self.unlisted(&hole)),
                     _ => Ok(Page { more: page.more || hole.is_some(), ..page }),
@@ -155,9 +159,9 @@ impl Statements {
                 }
                 let floor = hole.as_ref().map_or(0, |it| it.end).min(end.0);
                 let (from, has_earlier) =
-                    self.start_of_latest(address, floor..end.untouched(), limit)?;
+                    self.start_of_latest(holding, floor..end.untouched(), limit)?;
                 let from = EntryPosition(from, 0);
-                let page = self.read(recall, address, from..end, limit, true)?;
+                let page = self.read(recall, holding, from..end, limit, true)?;
                 let earlier = page.earlier.or((has_earlier || hole.is_some()).then_some(from));
                 Ok(Page { earlier, ..page })
             }
@@ -168,12 +172,12 @@ impl Statements {
     fn read(
         &self,
         recall: Recall<'_>,
-        address: Address,
+        holding: Holding,
         Range { start, end }: Range<EntryPosition>,
         limit: usize,
         backwards: bool,
     ) -> Result<Page, IndexError> {
-        let (places, mut credits) = self.places(address, start.0..end.untouched(), limit)?;
+        let (places, mut credits) = self.places(holding, start.0..end.untouched(), limit)?;
         let cuts = [places.iter().nth(limit).copied(), self.old_blocks(&places).nth(PAGE_BLOCKS)];
         let rest = cuts.into_iter().flatten().min();
         let places = BTreeSet::from_iter(places.into_iter().take_while(|&it| Some(it) != rest));
@@ -183,7 +187,7 @@ impl Statements {
         let mut read = None::<Range<EntryPosition>>;
         let all = places.into_iter();
         for place in if backwards { Either::Left(all.rev()) } else { Either::Right(all) } {
-            let changes = self.changes(&mut lines, address, place, credits.remove(&place))?;
+            let changes = self.changes(&mut lines, holding, place, credits.remove(&place))?;
             let (packed, count) = (place.pack(), changes.as_ref().map_or(0, Changes::count));
             let last = if packed == end.0 { end.1.min(count) } else { count };
             let mut wanted = if packed == start.0 { start.1.min(last) } else { 0 }..last;
@@ -201,7 +205,7 @@ impl Statements {
                 false => EntryPosition(packed, wanted.end),
             };
             read = Some(read.map_or(first..next, |it| it.start.min(first)..it.end.max(next)));
-            parts.extend(changes.map(|it| self.entries(address, it, wanted)).transpose()?);
+            parts.extend(changes.map(|it| self.entries(holding, it, wanted)).transpose()?);
             if is_full {
                 break;
             }
@@ -211,7 +215,7 @@ impl Statements {
         }
         let earlier = read.as_ref().map(|it| it.start).filter(|_| backwards && is_full);
         let is_first = start == EntryPosition::default() && earlier.is_none();
-        let mut entries = if is_first { self.allocations(address) } else { Vec::new() };
+        let mut entries = if is_first { self.allocations(holding) } else { Vec::new() };
         entries.extend(parts.into_iter().flatten());
         let next = read.map_or(start.max(EntryPosition(start_of(1), 0)), |it| it.end);
         Ok(Page { entries, next, more: rest.is_some() || is_full && !backwards, earlier })
@@ -221,7 +225,7 @@ impl Statements {
     fn changes(
         &self,
         lines: &mut LineReader<'_>,
-        address: Address,
+        holding: Holding,
         place: Location,
         credit: Option<Noted>,
     ) -> Result<Option<Changes>, IndexError> {
@@ -237,12 +241,12 @@ impl Statements {
         let (height, reason, amount) = (place.height, Reason::Fee, Change::In(Default::default()));
         let common =
             AccountEntry { height, time, transaction, reason, amount, counterparty: None, memo };
-        let own = line.changes().into_iter().filter(|it| it.0 == address);
+        let own = line.changes().into_iter().filter(|it| it.0 == holding);
         let of_line = Vec::from_iter(own.map(|(_, (reason, amount, counterparty))| {
             let memo = common.memo.clone().filter(|_| reason != Reason::Fee);
             AccountEntry { reason, amount, counterparty, memo, ..common }
         }));
-        let rank = |number| self.payments.rank(&payment_key(address, place, number));
+        let rank = |number| self.payments.rank(&payment_key(holding, place, number));
         let rows = if contract.is_some() { (rank(u32::MAX)? - rank(0)?) as u32 } else { 0 };
         Ok(Some(Changes { place, common, contract, of_line, rows, credit }))
     }
@@ -250,16 +254,16 @@ impl Statements {
     /// The `wanted` ones among a transaction's entries. No other row is read.
     fn entries(
         &self,
-        address: Address,
+        holding: Holding,
         changes: Changes,
         wanted: Range<u32>,
     ) -> Result<Vec<AccountEntry>, IndexError> {
         let first_row = wanted.start.saturating_sub(changes.of_line.len() as u32);
         let of_line = changes.of_line.iter().skip(wanted.start as usize).cloned().map(Ok);
-        let prefix = Rows::Payments(address).key(changes.place);
-        let rows = self.payments.range(&prefix, &payment_key(address, changes.place, first_row));
+        let prefix = Rows::Payments(holding).key(changes.place);
+        let rows = self.payments.range(&prefix, &payment_key(holding, changes.place, first_row));
         let landed = rows.map(|row| decoded(&row?.1)).chain(changes.credit.clone().map(Ok));
-        let landed = landed.map(|noted| Ok(changes.entry(address, noted?)));
+        let landed = landed.map(|noted| Ok(changes.entry(holding, noted?)));
         of_line.chain(landed).take(wanted.len()).collect()
     }
 }

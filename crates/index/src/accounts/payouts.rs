@@ -6,7 +6,7 @@
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Address, Amount, encode};
 
-use super::keys::{Rows, place_of};
+use super::keys::{Holding, Rows, place_of};
 use super::lines::Short;
 use crate::IndexError;
 use crate::index::Location;
@@ -22,7 +22,7 @@ type Group = (Vec<u8>, Vec<u8>, Vec<Short>);
 
 /// The rows for `credits`, which are in the order of their addresses. A group's key ends in its last address.
 pub(super) fn rows(
-    place: Location,
+    (token, place): (Option<Address>, Location),
     credits: &[(Address, Amount)],
     late_memo: Option<&str>,
 ) -> impl Iterator<Item = (Vec<u8>, Option<Value>)> {
@@ -34,9 +34,10 @@ pub(super) fn rows(
             credits.iter().flat_map(|(to, _)| &to.0[shared..]).copied().collect(),
             credits.iter().map(|&(_, amount)| Short(amount)).collect(),
         );
-        ([&Rows::Credits.key(place)[..], &last].concat(), Some(Value::new(encode(&group))))
+        ([&Rows::Credits(token).key(place)[..], &last].concat(), Some(Value::new(encode(&group))))
     });
-    groups.chain(credits.first().map(|_| (Rows::Payouts.key(place), Some(listing(late_memo)))))
+    groups
+        .chain(credits.first().map(|_| (Rows::Payouts(token).key(place), Some(listing(late_memo)))))
 }
 
 pub(super) fn listing(late_memo: Option<&str>) -> Value {
@@ -46,13 +47,13 @@ pub(super) fn listing(late_memo: Option<&str>) -> Value {
 /// What the large payouts from a place on have paid to `address`, in order, and with which late memo.
 pub(super) fn paid_to(
     payments: &Tree,
-    address: Address,
+    Holding { address, token }: Holding,
     from: Location,
 ) -> impl Iterator<Item = Result<(Location, Amount, Option<String>), IndexError>> {
     let credit = move |(listed, listing): (Vec<u8>, Value)| {
         let late_memo = borsh::from_slice::<(u8, String)>(&listing.bytes).ok().map(|it| it.1);
         let place = place_of(&listed).ok_or(IndexError::Unreadable)?;
-        let groups = Rows::Credits.key(place);
+        let groups = Rows::Credits(token).key(place);
         let found = payments.range(&groups, &[&groups[..], &address.0].concat()).next();
         let Some((_, value)) = found.transpose()? else { return Ok(None) };
         let (start, ends, amounts): Group =
@@ -61,6 +62,6 @@ pub(super) fn paid_to(
         let own = ends.chunks(end.len()).zip(amounts).find(|it| it.0 == end);
         Ok(own.map(|(_, amount)| (place, amount.0, late_memo)).filter(|it| it.1 > Amount::ZERO))
     };
-    let listed = payments.range(&Rows::Payouts.prefix(), &Rows::Payouts.key(from));
+    let listed = payments.range(&Rows::Payouts(token).prefix(), &Rows::Payouts(token).key(from));
     listed.filter_map(move |row| row.map_err(IndexError::from).and_then(credit).transpose())
 }

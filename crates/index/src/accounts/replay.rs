@@ -24,11 +24,11 @@ use parking_lot::Mutex;
 pub use self::rehearsal::Rehearsal;
 use self::resume::reference;
 pub(super) use self::resume::{keep_way_back, rewind};
-use super::entries::{Statements, landed};
+use super::entries::{Moves, Statements, landed};
 use super::events;
 use super::flaws::Flaws;
 use super::folder::Folder;
-use super::keys::{TIP, decoded, payment_key};
+use super::keys::{Holding, TIP, decoded, payment_key};
 use super::lines::{Line, LineWriter, lines_of};
 use super::payouts::{self, LARGE_CREDITS};
 use super::stamps::{self, short};
@@ -84,7 +84,7 @@ fn keys_of(lines: &[Line]) -> Vec<(Key, usize)> {
         // One transaction may change a balance many times. Its place must be entered once, because the
         // index counts entries to fill a page.
         let accounts = line.changes().into_iter().map(|it| it.0).sorted_unstable().dedup();
-        accounts.map(move |address| (Key::Account(address), ordinal))
+        accounts.map(move |holding| (holding.key(), ordinal))
     };
     lines.iter().enumerate().flat_map(of_line).collect()
 }
@@ -287,20 +287,25 @@ impl Replayer {
         {
             late_memos.extend(log.memo()?.map(|memo| (id, memo)));
         }
+        let moves = landings.iter().map(|(id, landing)| (id, Vec::from_iter(Moves::of(landing))));
+        let moves = BTreeMap::from_iter(moves);
         let ended = outcome.receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
         let rows = ended.flat_map(|(ordinal, receipt)| {
             let place = Location { height, ordinal };
             let memo = late_memos.get(&receipt.id).map(String::as_str);
-            let rows =
-                landings.get(&receipt.id).into_iter().flat_map(move |it| landed(it, receipt, memo));
+            let rows = moves.get(&receipt.id).into_iter().flatten().flat_map(move |moves| {
+                let (token, large) =
+                    (moves.token, Some(moves.credits).filter(|it| it.len() >= LARGE_CREDITS));
+                let rows = landed(moves, receipt, memo).map(move |(address, number, noted)| {
+                    (
+                        payment_key(Holding { address, token }, place, number),
+                        Some(Value::new(encode(&noted))),
+                    )
+                });
+                rows.chain(payouts::rows((token, place), large.unwrap_or_default(), memo))
+            });
             let log = landings.get(&receipt.id).and_then(|it| it.more_events.as_ref());
-            let credits = landings.get(&receipt.id).map(|it| &it.credits[..]);
-            let large = credits.filter(|it| it.len() >= LARGE_CREDITS).unwrap_or_default();
-            rows.map(move |(address, number, noted)| {
-                (payment_key(address, place, number), Some(Value::new(encode(&noted))))
-            })
-            .chain(payouts::rows(place, large, memo))
-            .chain(events::rows(receipt, place, log))
+            rows.chain(events::rows(receipt, place, log))
         });
         Ok(rows.chunks(SLICE_ROWS).into_iter().try_for_each(|it| self.payments.update(it))?)
     }

@@ -45,6 +45,8 @@ pub(super) enum Key {
     Repeat(TxId),
     /// The receipts that changed an account's balance.
     Account(Address),
+    /// The same in a token, which comes first.
+    Holder(Address, Address),
 }
 
 /// A position in one block's list of receipts, or of repeats.

@@ -25,6 +25,9 @@ impl Key {
             Self::Nonce(sender, nonce) => (1, sender.0, nonce.0),
             Self::Repeat(id) => (2, id.0, 0),
             Self::Account(address) => (3, address.0, 0),
+            Self::Holder(token, holder) => {
+                (4, marrowgate_types::Hash::of([token.0, holder.0].as_flattened()).0, 0)
+            }
         };
         let mut bytes = [kind; 48];
         bytes[..32].copy_from_slice(&name);

@@ -203,12 +203,22 @@ impl State {
 
     /// The published credits that are not folded yet.
     pub fn unfolded_credits(&self) -> u64 {
-        self.0.world.accounts.layers.header.published
+        self.0.world.accounts.layers.header.published + self.0.world.tokens.published()
     }
 
     /// An address's balance, which is 0 if it was never used.
     pub fn balance(&self, address: Address) -> Result<Amount> {
         self.0.world.accounts.clone().balance(address)
+    }
+
+    /// The same in a token, or else in coins.
+    pub fn balance_in(&self, token: Option<Address>, address: Address) -> Result<Amount> {
+        self.world().accounts_in(token)?.balance(address)
+    }
+
+    /// What a token's issuer has minted and not burned.
+    pub fn token_supply(&self, token: Address) -> Result<Amount> {
+        Ok(self.0.world.tokens.clone().get(token)?.supply)
     }
 
     /// All that the state says about an address.

@@ -72,6 +72,7 @@ impl Bill {
             }
             Action::Transfer { .. }
             | Action::TransferWithMemo { .. }
+            | Action::TransferToken { .. }
             | Action::Keys(_)
             | Action::Deploy { .. }
             | Action::DeployUpgradable { .. }
@@ -91,6 +92,7 @@ impl Bill {
             }
             Action::Call(call)
             | Action::CallWithMemory { call, .. }
+            | Action::CallWithTokens { call, .. }
             | Action::Upgrade { call, .. } => prepayment(unit_price, call),
             Action::Cancel { nonce } => {
                 let opens_word = world.accounts.nonce(body.sender, *nonce)? == NonceUse::OpensWord;

@@ -3,7 +3,7 @@
 //! Until it lands, a call changes no balance and no storage. While it is live its contract is
 //! locked, so the balance that it pinned can only have grown, and the landing cannot overdraw.
 
-use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
+use marrowgate_types::{Address, Amount, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
 use crate::failure::BadUpgrade;
@@ -11,8 +11,9 @@ use crate::rules::Rulebook;
 use crate::runtime::execution::{Ending, Execution, FrozenPages, frozen_effects, frozen_input};
 use crate::runtime::host::{Effects, Host};
 use crate::runtime::nest::{Blocker, Nest, Nested, Staged};
+use crate::runtime::tokens::Purse;
 use crate::world::cancels::{Cancelled, MOST_AHEAD};
-use crate::world::layers::{MAX_DIRECT_CREDITS, Stage};
+use crate::world::layers::{Credits, MAX_DIRECT_CREDITS, Stage};
 use crate::world::lines::{Lane, NO_LINE, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Prepaid, Progress, least_fuel};
@@ -21,7 +22,7 @@ use crate::world::schedule::{Group, Live};
 use crate::world::storage::far;
 use crate::world::table::numbered;
 use crate::world::{Location, World};
-use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
+use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status, TokenPayments};
 
 /// What came of a call's first run.
 pub(crate) enum FirstRun {
@@ -87,7 +88,8 @@ impl Block {
         progress: Progress,
         cause: Cause,
     ) -> Result<FirstRun> {
-        self.fail(call, Entry::Included, progress, None, cause.into()).map(|()| FirstRun::Ended)
+        self.fail(call, Entry::Included, progress, Effects::default(), cause.into())
+            .map(|()| FirstRun::Ended)
     }
 
     fn run_request(&mut self, call: &Prepaid, mut request: Request<'_>) -> Result<FirstRun> {
@@ -164,7 +166,7 @@ impl Block {
         cause: Cause,
     ) -> Result<Option<TxId>> {
         let key = numbered(sender, nonce.0);
-        let (call, progress, layer) = match self.world.open_calls.get(key)?.copied() {
+        let (call, progress, effects) = match self.world.open_calls.get(key)?.copied() {
             None => return Ok(None),
             Some(Location::Waiting { contract, ticket }) => {
                 let call = self.world.lines.line(contract)?.get(ticket)?;
@@ -190,7 +192,7 @@ impl Block {
                 let has_run = Lane::of(ticket).needs_a_place() || call.needs.times_blocked > 0;
                 let tried = if has_run { self.first_step } else { Fuel::ZERO };
                 let fuel = tried.min(call.max_units.to_fuel());
-                (call, Progress { fuel, ..Progress::default() }, None)
+                (call, Progress { fuel, ..Progress::default() }, Effects::default())
             }
             Some(Location::Running { contract }) => {
                 let live = self.world.schedule.live(contract)?.clone();
@@ -204,10 +206,10 @@ impl Block {
                 }
                 self.unlock(&live)?;
                 self.has_cancelled_a_lock = true;
-                (live.call, live.progress, frozen_effects(&live.frozen)?.layer)
+                (live.call, live.progress, frozen_effects(&live.frozen)?)
             }
         };
-        self.fail(&call, Entry::Updated, progress, layer, cause.into())?;
+        self.fail(&call, Entry::Updated, progress, effects, cause.into())?;
         Ok(Some(call.id))
     }
 
@@ -231,16 +233,19 @@ impl Block {
         Ok(())
     }
 
-    /// Moves the credits to the call's layer once they are too many to keep at hand.
+    /// Moves the credits to the call's layers once they are too many to keep at hand.
     pub(crate) fn stage_credits(&mut self, effects: &mut Effects) -> Result<()> {
-        if effects.credits.merged().len() > MAX_DIRECT_CREDITS {
-            let (layers, mut credits) =
-                (&mut self.world.accounts.layers, std::mem::take(&mut effects.credits));
+        for (token, credits, layer) in effects.payouts() {
+            if credits.merged().len() <= MAX_DIRECT_CREDITS {
+                continue;
+            }
             let Rulebook { counts_chunks, rates, .. } = self.world.rulebook;
+            let is_fresh = !counts_chunks || self.world.has_backlog();
+            let (layers, mut credits) =
+                (&mut self.world.accounts_in(token)?.layers, std::mem::take(credits));
             let counted = if *counts_chunks { std::convert::identity } else { far };
-            self.effort.spend(rates.chunk * layers.loads(effects.layer, &mut credits, counted)?);
-            let is_fresh = !counts_chunks || layers.has_backlog();
-            effects.layer = Some(layers.stage(effects.layer, credits, is_fresh)?);
+            self.effort.spend(rates.chunk * layers.loads(*layer, &mut credits, counted)?);
+            *layer = Some(layers.stage(*layer, credits, is_fresh)?);
         }
         Ok(())
     }
@@ -281,11 +286,11 @@ impl Block {
     ) -> Result<()> {
         let Host { mut effects, context, stores, staged, more_events, .. } = host;
         if let Err(failure) = ending {
-            return self.fail(call, entry, progress, effects.layer, failure);
+            return self.fail(call, entry, progress, effects, failure);
         }
         if upgrade.is_some() && self.has_outlived_its_term(call)? {
             let cause = Cause::CannotUpgrade(BadUpgrade::AuthorityChanged);
-            return self.fail(call, entry, progress, effects.layer, cause.into());
+            return self.fail(call, entry, progress, effects, cause.into());
         }
         self.write_storage(call.contract, |storage| stores.land(storage))?;
         if let Some(code) = upgrade {
@@ -307,24 +312,43 @@ impl Block {
                 Ok(())
             })?;
         }
-        let (accounts, count) = (&mut self.world.accounts, more_events.count);
-        if let Some(watcher) = self.ledger.landing_watcher() {
-            let mut credits = effects.credits.clone();
-            effects.layer.into_iter().try_for_each(|it| accounts.layers.list(it, &mut credits))?;
+        let (count, attached) = (more_events.count, call.tokens.as_deref().copied());
+        if let Some(watcher) = self.ledger.clone().landing_watcher() {
+            let credits = self.list_credits(None, &effects.credits, effects.layer)?;
+            let tokens = effects.purses.iter().map(|purse| {
+                let &Purse { token, owner: payer, minted, burned, layer, .. } = purse;
+                let credits = self.list_credits(Some(token), &purse.credits, layer)?;
+                Ok(TokenPayments { token, payer, credits, minted, burned })
+            });
+            let tokens = tokens.collect::<Result<_>>()?;
             watcher(Landing {
                 call: call.id,
                 contract: call.contract,
                 value: call.value,
-                credits: credits.merged().to_vec(),
+                credits,
+                attached,
+                tokens,
                 payments: payments.clone(),
                 more_events: more_events.finish()?,
             });
         }
-        accounts.credit(call.contract, call.value)?;
-        accounts.debit(call.contract, effects.paid)?;
-        let credits = effects.credits.merged();
-        accounts.credit_all(credits)?;
-        let mut payees = Vec::from_iter(credits.iter().map(|&(to, _)| to));
+        self.world.accounts.credit(call.contract, call.value)?;
+        self.world.accounts.debit(call.contract, effects.paid)?;
+        attached
+            .into_iter()
+            .try_for_each(|tokens| self.world.tokens.credit(call.contract, tokens))?;
+        for purse in &effects.purses {
+            let token = self.world.tokens.get(purse.token)?;
+            token.accounts.debit(purse.owner, purse.spent)?;
+            token.supply = token.supply + purse.minted - purse.burned;
+        }
+        let (mut payees, mut has_layer) = (Vec::new(), false);
+        for (token, credits, layer) in effects.payouts() {
+            self.world.accounts_in(token)?.credit_all(credits.merged())?;
+            payees.extend(credits.merged().iter().map(|&(to, _)| to));
+            has_layer |= layer.is_some();
+        }
+        let accounts = &mut self.world.accounts;
         for payments in &payments {
             accounts.debit(payments.payer, payments.total())?;
             accounts.credit_all(&payments.credits)?;
@@ -333,11 +357,9 @@ impl Block {
         payees.sort();
         payees.dedup();
         // Only a call that has more payees than that gets a layer, so no cut changes the receipt.
-        let are_few = effects.layer.is_none() && payees.len() <= MAX_DIRECT_CREDITS;
+        let are_few = !has_layer && payees.len() <= MAX_DIRECT_CREDITS;
         let payees = (are_few && self.world.rulebook.lists_payees).then_some(payees);
-        if let Some(layer) = effects.layer {
-            accounts.layers.end(layer, Stage::Published)?;
-        }
+        self.end_layers(&mut effects, Stage::Published)?;
         let listed = payees.as_ref().map_or(0, Vec::len) + callees.len();
         self.effort.spend_on_receipt_bytes(size_of::<Address>() * listed);
         if let Kind::Call(details) =
@@ -349,17 +371,36 @@ impl Block {
         Ok(())
     }
 
+    fn end_layers(&mut self, effects: &mut Effects, stage: Stage) -> Result<()> {
+        let mut layers = effects.payouts().filter_map(|(token, _, layer)| Some((token, (*layer)?)));
+        layers
+            .try_for_each(|(token, layer)| self.world.accounts_in(token)?.layers.end(layer, stage))
+    }
+
+    /// All that a call has paid in a token, or else in coins.
+    fn list_credits(
+        &mut self,
+        token: Option<Address>,
+        unstaged: &Credits,
+        layer: Option<u64>,
+    ) -> Result<Vec<(Address, Amount)>> {
+        let (mut credits, layers) = (unstaged.clone(), &mut self.world.accounts_in(token)?.layers);
+        layer.into_iter().try_for_each(|it| layers.list(it, &mut credits))?;
+        Ok(credits.merged().to_vec())
+    }
+
     fn fail(
         &mut self,
         call: &Prepaid,
         entry: Entry,
         progress: Progress,
-        layer: Option<u64>,
+        mut effects: Effects,
         failure: Failure,
     ) -> Result<()> {
-        if let Some(layer) = layer {
-            self.world.accounts.layers.end(layer, Stage::Dropped)?;
-        }
+        self.end_layers(&mut effects, Stage::Dropped)?;
+        call.tokens
+            .iter()
+            .try_for_each(|tokens| self.world.tokens.credit(call.sender, **tokens))?;
         self.world.accounts.credit(call.sender, call.value)?;
         self.settle(call, entry, Status::failed(failure), progress)?;
         Ok(())

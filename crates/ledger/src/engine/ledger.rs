@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::Store;
-use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, Rules, TxId};
+use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, Rules, Tokens, TxId};
 
 use crate::runtime::events::EventLog;
 use crate::runtime::modules::Modules;
@@ -43,8 +43,27 @@ pub struct Landing {
     pub credits: Vec<(Address, Amount)>,
     /// In place of those, if contracts that called each other have paid anything: all that, in order.
     pub payments: Vec<Payments>,
+    /// The tokens that the sender attached.
+    pub attached: Option<Tokens>,
+    /// What each of its contracts moved of each token.
+    pub tokens: Vec<TokenPayments>,
     /// The events that its receipt had no room for.
     pub more_events: Option<EventLog>,
+}
+
+/// What one contract moved of one token in a call.
+#[derive(Debug, Clone)]
+pub struct TokenPayments {
+    /// The token.
+    pub token: Address,
+    /// The contract.
+    pub payer: Address,
+    /// What it paid or minted to each account, in the order of their addresses.
+    pub credits: Vec<(Address, Amount)>,
+    /// How much of that it minted.
+    pub minted: Amount,
+    /// What it burned.
+    pub burned: Amount,
 }
 
 impl Ledger {

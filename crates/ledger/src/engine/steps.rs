@@ -157,7 +157,9 @@ impl Block {
             }
             // What staging takes is known only once it is done, so it must not all be left to the end.
             let effects = &mut execution.host.effects;
-            if self.world.rulebook.counts_chunks && effects.credits.len() >= CREDITS_AT_ONCE {
+            if self.world.rulebook.counts_chunks
+                && effects.payouts().any(|it| it.1.len() >= CREDITS_AT_ONCE)
+            {
                 self.stage_credits(effects)?;
             }
             if (fuel == left_of_slice || is_dear) && !self.effort.is_on_offer() {

@@ -95,6 +95,9 @@ impl Block {
                 None,
                 Action::Transfer { to, amount } | Action::TransferWithMemo { to, amount, .. },
             ) => Ok(self.world.accounts.credit(*to, *amount)?),
+            (None, &Action::TransferToken { to, tokens, .. }) => {
+                Ok(self.world.tokens.credit(to, tokens)?)
+            }
             (None, Action::Deploy { code, reads }) => self.deploy(body, code, reads, false)?,
             (None, Action::DeployUpgradable { code, reads }) => {
                 self.deploy(body, code, reads, true)?
@@ -106,6 +109,7 @@ impl Block {
                 None,
                 Action::Call(call)
                 | Action::CallWithMemory { call, .. }
+                | Action::CallWithTokens { call, .. }
                 | Action::Upgrade { call, .. },
             ) => {
                 self.fees += fee;
@@ -250,7 +254,7 @@ impl Block {
         Ok(())
     }
 
-    /// Takes the bill's total, or takes nothing and says why the transaction fails.
+    /// Takes the bill's total and the tokens that it moves, or takes nothing and says why the transaction fails.
     fn take_payment(&mut self, transaction: &Transaction, bill: &Bill) -> Result<Option<Cause>> {
         let body = transaction.body();
         if let Some(at) = body.expires.filter(|&at| self.world.time > at) {
@@ -262,6 +266,18 @@ impl Block {
         if let Some(cause) = (self.procedures.orders.judge)(self, body)? {
             return Ok(Some(cause));
         }
+        let Some(tokens) = body.action.tokens() else { return self.take_coins(body, bill) };
+        if let Some(cause) = self.world.tokens.try_debit(body.sender, tokens)? {
+            return Ok(Some(cause));
+        }
+        let shortfall = self.take_coins(body, bill)?;
+        if shortfall.is_some() {
+            self.world.tokens.credit(body.sender, tokens)?;
+        }
+        Ok(shortfall)
+    }
+
+    fn take_coins(&mut self, body: &Body, bill: &Bill) -> Result<Option<Cause>> {
         let Some(debits) = bill.debits else { return Ok(Some(Cause::AmountOverflow)) };
         let Some(needed) = bill.sponsored() else {
             let shortfall = debits.take(&mut self.world.accounts)?;
@@ -315,6 +331,7 @@ impl Block {
         let body = transaction.body();
         match &body.action {
             Action::Transfer { .. } | Action::TransferWithMemo { .. } => Kind::Transfer,
+            Action::TransferToken { .. } => Kind::TransferToken,
             Action::Keys(_) => Kind::Keys,
             Action::Change(step) => Kind::Change { proposal: step.proposal(self.ledger.chain()) },
             Action::Guard { .. } => Kind::Guard(Box::default()),
@@ -324,6 +341,7 @@ impl Block {
             }
             Action::Call(call)
             | Action::CallWithMemory { call, .. }
+            | Action::CallWithTokens { call, .. }
             | Action::Upgrade { call, .. } => Kind::Call(Box::new(CallReceipt {
                 contract: call.contract,
                 method: call.method.clone(),

@@ -30,6 +30,7 @@ pub(super) fn take_over(
         method,
         input: &[],
         value: Amount::ZERO,
+        tokens: None,
         max_memory_mib: MAX_MEMORY_MIB,
         held: world.height,
         held_at: world.time,

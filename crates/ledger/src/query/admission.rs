@@ -48,6 +48,8 @@ pub enum Refusal {
     NoBasis,
     #[error("{0}")]
     OverMaxPrice(Cause),
+    #[error("{0}")]
+    LacksTokens(Cause),
 }
 
 /// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
@@ -260,6 +262,11 @@ impl Admission {
                     is_unsponsored.then(|| self.world.sponsor_limit(sender, now)).transpose()?;
                 return Ok(Err(Refusal::CannotPay { needed, available, limit }));
             }
+        }
+        if let Some(tokens) = body.action.tokens()
+            && let Some(cause) = self.world.tokens.lacking(sender, tokens)?
+        {
+            return Ok(Err(Refusal::LacksTokens(cause)));
         }
         if let Some(code) = body.action.code()
             && self.refused_code_bytes < MAX_REFUSED_CODE_BYTES

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Address, Params, Rules};
+use marrowgate_types::{Action, Address, Params, Rules};
 
+use crate::runtime::host::{imports_any, uses_tokens};
+use crate::world::contracts::Code;
 use crate::{Result, State};
 
 impl State {
@@ -29,6 +31,20 @@ impl State {
             .and_then(|row| row.board(contract))
             .filter(|(_, it)| it.goes_first)
             .and_then(|it| it.0))
+    }
+
+    /// Whether the call of an action can read a token, or view another contract.
+    pub fn looks_abroad(&self, action: &Action) -> Result<bool> {
+        let (mut world, ledger) = (self.world(), self.ledger());
+        let code = match (action.code(), action.call()) {
+            (Some(code), _) => Code::new(ledger.store(), code)?,
+            (None, Some(call)) => world.contract(call.contract)?.code.clone(),
+            (None, None) => return Ok(false),
+        };
+        let module = ledger.modules().of(&code, world.rulebook)?;
+        let may_view =
+            world.rulebook.calls.views_may_go_long && imports_any(&module, |it| it == "view");
+        Ok(may_view || uses_tokens(&module))
     }
 
     /// Whether a call to the contract runs other code in `other`, under each state's own rules.

@@ -59,7 +59,7 @@ pub struct Simulation {
     pub blocks_unextended: u64,
     /// The payments that it makes, or had staged when it failed.
     pub credits: u64,
-    /// Their sum.
+    /// The sum of those in coins.
     pub paid: Amount,
 }
 
@@ -237,6 +237,7 @@ impl State {
             method,
             input,
             value: Amount::ZERO,
+            tokens: None,
             max_memory_mib: MAX_MEMORY_MIB,
             held: self.height(),
             held_at: self.time(),
@@ -257,7 +258,12 @@ impl State {
         let &Call { contract, ref method, ref input, value, max_units, tip } =
             action.call().expect("it makes a call");
         let asked = action.max_memory_mib();
-        let mut request = Request { nonce, value, ..self.request(sender, contract, method, input) };
+        let mut request = Request {
+            nonce,
+            value,
+            tokens: action.tokens(),
+            ..self.request(sender, contract, method, input)
+        };
         if asked.is_some() || purpose == Purpose::Rerun {
             request.max_memory_mib = asked.unwrap_or(0);
         }
@@ -418,7 +424,7 @@ fn run_alone<E: From<Fault>>(
         execution.spend_on_slice(&mut effort, payments);
         effort.forget_keys_beyond(MOST_COUNTED_KEYS);
         // Nothing needs these, and millions of them would fill the memory.
-        execution.host.effects.credits = Default::default();
+        execution.host.effects.payouts().for_each(|(_, credits, _)| *credits = Default::default());
         execution.host.more_events.forget();
         let large = execution.memory_bytes().saturating_sub(params.max_memory_bytes);
         let stores = &mut execution.host.stores;

@@ -1,5 +1,7 @@
 //! Reading many accounts of a state at once.
 
+use std::collections::BTreeMap;
+
 use marrowgate_types::{Address, Amount, Nonce};
 
 use crate::world::accounts::NonceUse;
@@ -25,22 +27,39 @@ impl State {
     /// All balances and all that open calls have reserved, or `None` if that is beyond 128 bits.
     /// It reads every account.
     pub fn money(&self) -> Result<Option<Amount>> {
-        let (mut world, genesis) = (self.world(), self.ledger().genesis());
-        let mut sum = Some(Amount::ZERO);
-        let mut add = |amount| sum = sum.and_then(|sum| sum.checked_add(amount));
-        let reserve = |call: &Prepaid| call.cost(genesis, call.max_units) + call.value;
-        for row in world.accounts.rows.iter() {
-            add(row?.base);
-        }
-        world.accounts.layers.each_published(&mut add)?;
-        for row in world.schedule.rows.rows(&[]) {
-            add(reserve(&row?.1.call));
-        }
-        for row in world.lines.rows.rows(&[]) {
-            for parked in row?.1.iter() {
-                add(reserve(&parked?.1.call));
-            }
-        }
+        let (mut sum, genesis) = (Some(Amount::ZERO), self.ledger().genesis());
+        self.world().accounts.each_amount(|amount| add(&mut sum, amount))?;
+        self.each_open_call(|call| add(&mut sum, call.cost(genesis, call.max_units) + call.value))?;
         Ok(sum)
     }
+
+    /// The same in each token that has ever been minted or is attached to a call. Each must be that token's
+    /// [supply](Self::token_supply).
+    pub fn tokens_held(&self) -> Result<BTreeMap<Address, Option<Amount>>> {
+        let mut sums = BTreeMap::new();
+        for token in self.world().tokens.addresses() {
+            let (token, mut sum) = (token?, Some(Amount::ZERO));
+            self.world().accounts_in(Some(token))?.each_amount(|amount| add(&mut sum, amount))?;
+            sums.insert(token, sum);
+        }
+        self.each_open_call(|call| {
+            if let Some(tokens) = &call.tokens {
+                add(sums.entry(tokens.token).or_insert(Some(Amount::ZERO)), tokens.amount);
+            }
+        })?;
+        Ok(sums)
+    }
+
+    fn each_open_call(&self, mut visit: impl FnMut(&Prepaid)) -> Result<()> {
+        let world = self.world();
+        world.schedule.rows.rows(&[]).try_for_each(|row| row.map(|row| visit(&row.1.call)))?;
+        for row in world.lines.rows.rows(&[]) {
+            row?.1.iter().try_for_each(|parked| parked.map(|parked| visit(&parked.1.call)))?;
+        }
+        Ok(())
+    }
+}
+
+fn add(sum: &mut Option<Amount>, amount: Amount) {
+    *sum = sum.and_then(|sum| sum.checked_add(amount));
 }

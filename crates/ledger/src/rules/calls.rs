@@ -34,6 +34,9 @@ pub(crate) struct CallRules {
     /// Whether a callable contract's migration may be long, and a callee may be told a time before the present.
     /// A call goes by the rules that it has pinned.
     pub(crate) upgrades_lock_callees: bool,
+    /// Whether a call that has only viewed other contracts may still become long. It goes by the rules that
+    /// it has pinned.
+    pub(crate) views_may_go_long: bool,
     /// Whether cheap new calls keep their effort: the lines get less at scale, and a dear call leaves
     /// room for the far cheaper ones behind it.
     pub(crate) shields_cheap_calls: bool,
@@ -46,6 +49,7 @@ pub(super) const FIRST: CallRules = CallRules::all(false);
 pub(super) const FIFTH: CallRules = CallRules::all(true);
 pub(super) const SIXTH: CallRules = CallRules {
     upgrades_lock_callees: false,
+    views_may_go_long: true,
     shields_cheap_calls: true,
     extends_all_long_work: true,
     ..FIFTH
@@ -64,6 +68,7 @@ impl CallRules {
             numbers_upgrades: holds,
             names_cancels: holds,
             upgrades_lock_callees: true,
+            views_may_go_long: false,
             shields_cheap_calls: false,
             extends_all_long_work: false,
         }

@@ -86,8 +86,14 @@ pub struct Prices {
     pub write: Price,
     /// `snapshot_keep`, which cannot share its work with other writes.
     pub keep: Price,
-    /// `transfer`: staging the credit, hashing it, and folding it later.
+    /// `transfer`, `token_transfer` and `token_mint`: staging the credit, hashing it, and folding it later.
     pub transfer: Price,
+    /// Looking up a token's balance or supply, which a contract's first use of a token does too.
+    pub token_read: Fuel,
+    /// `token_next`, if it goes on from the last one. Otherwise it costs a `token_read`.
+    pub token_scan: Fuel,
+    /// What each of an account's unfolded credits adds to those, beyond its first few.
+    pub per_credit: Fuel,
     /// `mul_div`.
     pub mul_div: Price,
     /// `hash`.
@@ -120,6 +126,9 @@ pub(super) const FIRST: Prices = Prices {
     write: Price::new(3_000, 128),
     keep: Price::new(8_000, 128),
     transfer: Price::new(3_050, 0),
+    token_read: Fuel(3_000),
+    token_scan: Fuel(400),
+    per_credit: Fuel(220),
     mul_div: Price::new(100, 0),
     hash: Price::new(80, 16),
     sha256: Price::new(150, 48),

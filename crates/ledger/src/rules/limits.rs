@@ -19,6 +19,7 @@ pub(crate) struct Limits {
     call_input_bytes: usize,
     call_depth: usize,
     sum_fuel: usize,
+    purses: usize,
 }
 
 pub(super) const FIRST: Limits = Limits {
@@ -36,6 +37,7 @@ pub(super) const FIRST: Limits = Limits {
     call_depth: 8,
     // With the price of reaching the host, it fits a least step.
     sum_fuel: 124_000,
+    purses: 8,
 };
 
 impl Limits {
@@ -54,6 +56,7 @@ impl Limits {
             Limit::CallInputBytes => self.call_input_bytes,
             Limit::CallDepth => self.call_depth,
             Limit::SumFuel => self.sum_fuel,
+            Limit::Purses => self.purses,
         }
     }
 
@@ -85,6 +88,7 @@ impl fmt::Display for Limit {
             Self::CallInputBytes => "bytes of input to another contract",
             Self::CallDepth => "contracts that wait for each other in a call",
             Self::SumFuel => "fuel for one sum of points",
+            Self::Purses => "tokens that one call moves for itself and its callees",
         };
         write!(f, "at most {} {what}", self.most())
     }

@@ -158,8 +158,8 @@ const SIXTH: Rulebook = Rulebook {
     calls: calls::SIXTH,
     rates: rates::SIXTH,
     names_sponsor_limit: true,
-    // Up to `ristretto_sum`.
-    imports: 28,
+    // Up to `token_accept`.
+    imports: 35,
     has_conditions: true,
     ..FIFTH
 };
@@ -226,6 +226,7 @@ impl Rulebook {
             | Action::Upgrade { .. }
             | Action::ApproveUpgrade { .. } => Rules::FOURTH,
             Action::Change(_) => Rules::FOURTH,
+            Action::TransferToken { .. } | Action::CallWithTokens { .. } => Rules::SIXTH,
         };
         since <= self.rules
     }

@@ -3,7 +3,7 @@
 use marrowgate_state::StateError;
 use marrowgate_vm::{GuestError, Interrupt};
 
-use crate::Cause;
+use crate::{Cause, Fault};
 
 /// Why a host call did not return.
 pub(crate) struct Stop(pub(crate) Interrupt<Cause>);
@@ -24,5 +24,11 @@ impl From<GuestError> for Stop {
 impl From<StateError> for Stop {
     fn from(error: StateError) -> Self {
         Self(Interrupt::Fault(error.into()))
+    }
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        Self(Interrupt::Fault(fault.into()))
     }
 }

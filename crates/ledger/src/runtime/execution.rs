@@ -15,9 +15,12 @@ use crate::rules::Rulebook;
 use crate::rules::memory::MIB;
 use crate::runtime::effort::Effort;
 use crate::runtime::events::MoreEvents;
-use crate::runtime::host::{Context, Effects, Host, Origin, Outlook, Role, needs_nest};
+use crate::runtime::host::{
+    Context, Effects, Host, Origin, Outlook, Role, needs_nest, uses_tokens,
+};
 use crate::runtime::nest::Exchange;
 use crate::runtime::stores::Stores;
+use crate::runtime::tokens::Pinned;
 use crate::world::World;
 use crate::world::contracts::{Code, ContractRow};
 use crate::world::facts::Facts;
@@ -42,6 +45,8 @@ const STORES: &[u8] = b"stores";
 const OUTLOOK: &[u8] = b"outlook";
 /// Only a call whose events have outgrown its receipt has one.
 const MORE_EVENTS: &[u8] = b"more events";
+/// Only a call that has pinned the tokens has one.
+const TOKENS: &[u8] = b"tokens";
 /// Only an upgrade has one.
 const UPGRADE: &[u8] = b"upgrade";
 
@@ -88,7 +93,14 @@ fn with_memory(mut machine: Machine, max_memory_mib: u16) -> Machine {
 
 /// What a frozen call has done so far, without thawing it.
 pub(crate) fn frozen_effects(frozen: &Tree) -> Result<Effects> {
-    decode(&entry(frozen, EFFECTS)?.bytes)
+    Ok(thaw_effects(frozen)?.0)
+}
+
+fn thaw_effects(frozen: &Tree) -> Result<(Effects, Option<Pinned>)> {
+    let (pinned, purses) = frozen.get(TOKENS)?.map(|it| Pinned::thaw(&it)).transpose()?.unzip();
+    let mut effects: Effects = decode(&entry(frozen, EFFECTS)?.bytes)?;
+    effects.purses = purses.unwrap_or_default();
+    Ok((effects, pinned))
 }
 
 /// The size of the memory pages that a frozen call has written.
@@ -139,7 +151,10 @@ impl Execution {
         let context = Context { caller, contract, deployer, value, balance, height, time, held_at };
         let (pinned, more_events) =
             ((context, outlook, request.input.to_vec()), MoreEvents::new(pages.store()));
-        let host = Host::new(rulebook, pinned, Stores::new(trees), more_events, first_run);
+        let mut host = Host::new(rulebook, pinned, Stores::new(trees), more_events, first_run);
+        if request.tokens.is_some() || uses_tokens(&module) {
+            host.tokens = Some(Pinned::new(world.tokens.commit()?.clone(), request.tokens));
+        }
         let machine = with_memory(Machine::start(&module, method, &[]), request.max_memory_mib);
         Ok(Ok(Self { machine, pages, code_hash, upgrade, host }))
     }
@@ -181,7 +196,7 @@ impl Execution {
         };
         let mut host =
             Host::new(rulebook, (context, outlook, input), stores, more_events, first_run);
-        host.effects = frozen_effects(frozen)?;
+        (host.effects, host.tokens) = thaw_effects(frozen)?;
         Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, upgrade, host })
     }
 
@@ -204,6 +219,7 @@ impl Execution {
             (OUTLOOK, outlook),
             (START, Some(encode(&(code_hash, &host.context, &host.input)).into())),
             (STORES, Some(host.stores.freeze()?)),
+            (TOKENS, host.tokens.map(|it| it.freeze(&mut host.effects.purses))),
             (UPGRADE, upgrade.map(|code| Value::new(encode(&code.bytes)).with_blob(&code.blob))),
         ];
         let values = entries.iter().flat_map(|(_, value)| value);
@@ -315,6 +331,11 @@ impl Execution {
         let outcome = self.machine.run(&mut self.host, &self.pages, offer.min(prepaid));
         self.pages.check()?;
         let cause = match outcome.map_err(Fault::UnderContract)? {
+            Outcome::Returned(_)
+                if self.host.tokens.as_ref().is_some_and(Pinned::has_unaccepted) =>
+            {
+                Cause::TokensRefused
+            }
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
             Outcome::OutOfFuel
                 if offer < prepaid

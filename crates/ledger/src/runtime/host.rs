@@ -20,6 +20,7 @@ use crate::runtime::footprint::Footprint;
 use crate::runtime::lookups::{Lookups, Mark};
 use crate::runtime::nest::{Exchange, Invocation, Staged};
 use crate::runtime::stores::{OWN_STORE, Stores};
+use crate::runtime::tokens::{Pinned, Purse};
 use crate::world::cancels;
 use crate::world::facts::Facts;
 use crate::world::layers::Credits;
@@ -79,6 +80,20 @@ pub(crate) struct Effects {
     pub(crate) layer: Option<u64>,
     pub(crate) transfers: u64,
     pub(crate) paid: Amount,
+    /// A frozen state keeps them with its pinned tokens.
+    #[borsh(skip)]
+    pub(crate) purses: Vec<Purse>,
+}
+
+impl Effects {
+    /// Its unstaged credits and its layer in coins, and then in each token.
+    pub(crate) fn payouts(
+        &mut self,
+    ) -> impl Iterator<Item = (Option<Address>, &mut Credits, &mut Option<u64>)> {
+        let purses =
+            self.purses.iter_mut().map(|it| (Some(it.token), &mut it.credits, &mut it.layer));
+        [(None, &mut self.credits, &mut self.layer)].into_iter().chain(purses)
+    }
 }
 
 /// Who takes a call's output and events.
@@ -103,6 +118,8 @@ pub(crate) struct Host {
     pub(crate) input: Vec<u8>,
     pub(crate) effects: Effects,
     pub(crate) stores: Stores,
+    /// If its module uses tokens, or some are attached.
+    pub(crate) tokens: Option<Pinned>,
     pub(crate) more_events: MoreEvents,
     pub(crate) role: Role,
     /// What it may pay, beside what `effects` says that it has paid.
@@ -173,12 +190,26 @@ imports! {
     debug(2) -> false,
     vote_check(3) -> true,
     ristretto_sum(3) -> true,
+    token_transfer(3) -> false,
+    token_mint(2) -> false,
+    token_burn(1) -> false,
+    token_balance(3) -> false,
+    token_supply(2) -> false,
+    token_next(3) -> true,
+    token_accept(1) -> true,
+}
+
+pub(crate) fn imports_any(module: &Module, is_sought: impl Fn(&str) -> bool) -> bool {
+    IMPORTS.iter().enumerate().any(|(at, it)| is_sought(it.name) && module.imports(at))
+}
+
+pub(crate) fn uses_tokens(module: &Module) -> bool {
+    imports_any(module, |name| name.starts_with("token_"))
 }
 
 /// Whether a module imports a function that works only in a first run.
 pub(crate) fn needs_nest(module: &Module) -> bool {
-    let mut imports = IMPORTS.iter().enumerate();
-    imports.any(|(at, it)| matches!(it.name, "call" | "view" | "vote_check") && module.imports(at))
+    imports_any(module, |name| matches!(name, "call" | "view" | "vote_check"))
 }
 
 impl marrowgate_vm::Host for Host {
@@ -197,7 +228,7 @@ impl marrowgate_vm::Host for Host {
     }
 }
 
-fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
+pub(super) fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
     Ok(u128::from_le_bytes(guest.read_array(at)?))
 }
 
@@ -218,6 +249,7 @@ impl Host {
             input,
             effects: Effects::default(),
             stores,
+            tokens: None,
             more_events,
             role: Role::Call,
             may_call: false,

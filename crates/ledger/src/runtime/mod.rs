@@ -14,4 +14,5 @@ mod lookups;
 pub(crate) mod modules;
 pub(crate) mod nest;
 mod stores;
+pub(crate) mod tokens;
 mod visits;

@@ -4,7 +4,8 @@
 //! again, to pay for all that and take the output. The whole tree of calls fits one first run, so none
 //! of it is ever frozen, and whether it fits depends on its fuel alone. What the callees do is only
 //! *staged* here. It lands with the outermost call, and any failure ends them all. What is staged
-//! beneath a view is undone when that view ends.
+//! beneath a view is undone when that view ends. So from rules 6 on, a call that has only viewed others
+//! can still be frozen.
 //!
 //! The check of a secret vote fits no step either. A contract pauses at that too, and its first run is then
 //! lengthened by the check's price. Like one that has called another, it fails rather than freezes.
@@ -86,7 +87,7 @@ pub(crate) struct Staged {
 pub(crate) enum Nested {
     /// With the fuel of all its contracts.
     Ended(Ending, Fuel),
-    /// It has called nobody, and goes on as a computation.
+    /// It has at most viewed others, and goes on as a computation.
     Long,
     /// It must wait for an upgrade of earlier rules. It has left no trace.
     Blocked(Blocker),
@@ -160,7 +161,15 @@ impl<'a> Nest<'a> {
         let fuel = self.world.charter.params.first_run_units().to_fuel();
         let nested = self.run(execution, Offer { fuel, cap: None }, for_size)?;
         execution.host.may_call = false;
-        if !self.staged.payments.is_empty() {
+        if matches!(nested, Nested::Long) {
+            // These are its own, which were staged for its views to see. Only its effects are frozen.
+            for payments in self.staged.payments.drain(..) {
+                execution.host.funds += payments.total();
+                execution.host.effects.paid += payments.total();
+                let credits = &mut execution.host.effects.credits;
+                payments.credits.into_iter().for_each(|(to, amount)| credits.add(to, amount));
+            }
+        } else if !self.staged.payments.is_empty() {
             self.stage_payments(&mut execution.host);
         }
         execution.host.staged = self.staged;
@@ -203,7 +212,7 @@ impl<'a> Nest<'a> {
                 }
                 (None, _) => return Ok(Nested::Long),
             };
-            has_called = true;
+            has_called |= !(invocation.is_view && execution.host.rulebook.calls.views_may_go_long);
             let left = self.left_for_callee(execution, offer);
             self.callers.push(execution.host.context.contract);
             let called = self.invoke(&mut execution.host, &invocation, left)?;
@@ -274,6 +283,7 @@ impl<'a> Nest<'a> {
             method,
             input,
             value: Amount::ZERO,
+            tokens: None,
             max_memory_mib: 0,
             held,
             held_at: if is_view { Timestamp::ZERO } else { held_at },
@@ -294,6 +304,10 @@ impl<'a> Nest<'a> {
         (host.context.value, host.context.balance, host.funds) = (value, funds, funds);
         host.role = if is_view { Role::CalledView } else { Role::Callee };
         (host.stores, host.prints) = (self.stores(contract)?, caller.prints.take());
+        // Nothing that is paid shows in a token before it lands, so a view needs none of that.
+        if !is_view {
+            host.effects.purses = std::mem::take(&mut caller.effects.purses);
+        }
 
         let payments = self.staged.payments.len();
         let storages = is_view.then(|| self.staged.storages.clone());
@@ -372,6 +386,7 @@ impl<'a> Nest<'a> {
             caller
                 .record(Event { callee: event.callee.or_else(|| Some(contract.into())), ..event });
         }
+        caller.effects.purses = callee.effects.purses;
         caller.effects.transfers += callee.effects.transfers;
         Ok(())
     }

@@ -300,9 +300,14 @@ impl Stores {
         let cursor = self.cursors.get_mut(handle as usize).and_then(Option::as_mut);
         let cursor = cursor.ok_or(Cause::BadHandle)?;
         let loads = cursor.fill(&self.trees[cursor.store as usize])?;
+        self.count_listed(loads);
+        self.cursor(handle)
+    }
+
+    /// Counts chunks that were taken, as if no lookup had passed them before.
+    pub(crate) fn count_listed(&mut self, loads: u64) {
         self.far_loads += far(loads);
         self.visits.iter_mut().for_each(|(visits, _)| visits.count_listed(loads));
-        Ok(cursor)
     }
 
     /// The excess depth of the lookups that a cursor's next entry may need: of `from`, and of its key.

@@ -77,6 +77,7 @@ pub(crate) enum NonceUse {
 }
 
 /// What folding some credits took. It follows from the state alone.
+#[derive(Clone, Copy)]
 pub(crate) struct Folded {
     /// The rows that lay between the first credit's and the last's, any of which it may have copied.
     pub(crate) span: u64,
@@ -86,6 +87,20 @@ pub(crate) struct Folded {
     pub(crate) has_come_round: bool,
 }
 
+impl Folded {
+    /// That of accounts with nothing to fold.
+    pub(crate) const NOTHING: Self = Self { span: 0, namesakes: 0, has_come_round: true };
+
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self {
+            span: self.span + other.span,
+            namesakes: self.namesakes + other.namesakes,
+            has_come_round: self.has_come_round && other.has_come_round,
+        }
+    }
+}
+
+/// The balances in coins, or those in one token, which have no nonces.
 #[derive(Clone)]
 pub(crate) struct Accounts {
     pub(crate) rows: Rows,
@@ -156,6 +171,12 @@ impl Accounts {
         credits.chunks(SLICE_CREDITS).try_for_each(|slice| self.rows.merge(slice))?;
         let namesakes = self.rows.namesakes_written - namesakes;
         Ok(Folded { span, namesakes, has_come_round: self.layers.is_at_start() })
+    }
+
+    /// Visits every base and every published credit, as of the last commit.
+    pub(crate) fn each_amount(&mut self, mut visit: impl FnMut(Amount)) -> Result<()> {
+        self.rows.iter().try_for_each(|row| row.map(|row| visit(row.base)))?;
+        self.layers.each_published(visit)
     }
 
     /// Reads together the words of those nonces that lie below their senders' highest.

@@ -128,9 +128,13 @@ impl World {
         &mut self,
         bodies: impl Iterator<Item = &'a Body>,
     ) -> Result<()> {
-        let mut members = Vec::new();
-        let bodies = bodies.inspect(|body| members.extend(body.key.map(|_| body.sender.0)));
+        let (mut members, mut with_tokens) = (Vec::new(), Vec::new());
+        let bodies = bodies.inspect(|&body| {
+            members.extend(body.key.map(|_| body.sender.0));
+            with_tokens.extend(body.action.tokens().map(|it| (it.token, body.sender)));
+        });
         self.accounts.rows.prefetch(bodies.map(|body| body.sender))?;
+        self.tokens.prefetch(with_tokens)?;
         self.keyrings.prefetch(members.into_iter())
     }
 

@@ -24,6 +24,7 @@ pub(crate) mod schedule;
 pub(crate) mod storage;
 pub(crate) mod table;
 pub(crate) mod terms;
+pub(crate) mod tokens;
 pub(crate) mod upgrades;
 
 use std::sync::Arc;
@@ -34,7 +35,7 @@ use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::{Address, Epochs, Genesis, Height, Nonce, Rules, Timeline, Timestamp, TxId};
 
 use crate::rules::{BAD_RULES, Rulebook};
-use crate::world::accounts::Accounts;
+use crate::world::accounts::{Accounts, Folded};
 use crate::world::charter::Charter;
 use crate::world::contracts::ContractRow;
 use crate::world::facts::Facts;
@@ -47,6 +48,7 @@ use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::rows::Rows;
 use crate::world::schedule::Schedule;
 use crate::world::table::{Table, decode_grown, encode_grown, numbered, plain_row};
+use crate::world::tokens::TokenTable;
 use crate::{Fault, Result};
 
 /// The links of the root's entry, in order. Proofs pass through them, so new ones go at the end.
@@ -71,6 +73,8 @@ pub(crate) enum Link {
     Keyrings,
     /// From rules 4 on.
     Guardians,
+    /// From rules 6 on, once there is one.
+    Tokens,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -105,6 +109,7 @@ pub(crate) struct World {
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
     pub(crate) accounts: Accounts,
+    pub(crate) tokens: TokenTable,
     /// The keys of members' accounts, by address.
     pub(crate) keyrings: Table<32, Keyring>,
     pub(crate) guardians: Guardians,
@@ -180,6 +185,7 @@ impl World {
                 words: Table::new(tree(Link::NonceWords)?),
                 layers: Layers::new(layers, tree(Link::Layers)?, tree(Link::Credits)?),
             },
+            tokens: TokenTable::new(tree(Link::Tokens)?)?,
             keyrings: Table::new(tree(Link::Keyrings)?),
             guardians: Guardians::new(tree(Link::Guardians)?),
             contracts: Table::new(tree(Link::Contracts)?),
@@ -215,6 +221,9 @@ impl World {
         if self.rulebook.has_members {
             entry = entry.with_tree(self.keyrings.commit()?).with_tree(self.guardians.commit()?);
         }
+        if let Some(tokens) = Some(self.tokens.commit()?).filter(|it| !it.is_empty()) {
+            entry = entry.with_tree(tokens);
+        }
         let header = Header {
             height: self.height,
             time: self.time,
@@ -238,6 +247,36 @@ impl World {
             + open_calls.cached_rows()
             + self.keyrings.cached_rows()
             + self.guardians.cached_rows()
+            + self.tokens.cached_rows()
+    }
+
+    /// The balances in a token, or else in coins.
+    pub(crate) fn accounts_in(&mut self, token: Option<Address>) -> Result<&mut Accounts> {
+        Ok(match token {
+            Some(token) => &mut self.tokens.get(token)?.accounts,
+            None => &mut self.accounts,
+        })
+    }
+
+    /// Whether any credit waits for the sweep, in coins or in a token.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.accounts.layers.has_backlog() || self.tokens.has_backlog()
+    }
+
+    /// How many credits were just staged that the sweep must make up for. The caller then does so.
+    pub(crate) fn take_fresh(&mut self) -> u64 {
+        self.accounts.layers.take_fresh() + self.tokens.take_fresh()
+    }
+
+    /// Moves about `count` published credits into their bases. If both coins and tokens have some, each gets half.
+    pub(crate) fn fold(&mut self, count: u64) -> Result<Folded> {
+        match (self.accounts.layers.has_backlog(), self.tokens.has_backlog()) {
+            (_, false) => self.accounts.fold(count),
+            (false, true) => self.tokens.fold(count),
+            (true, true) => {
+                Ok(self.accounts.fold(count.div_ceil(2))?.and(self.tokens.fold(count / 2)?))
+            }
+        }
     }
 
     /// A contract that is known to exist.

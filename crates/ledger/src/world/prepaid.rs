@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use marrowgate_types::{
     Action, Address, Amount, Call, Fuel, Genesis, Hash, Height, Nonce, Params, Rules, Timestamp,
-    Transaction, TxId, Units,
+    Tokens, Transaction, TxId, Units,
 };
 
 use crate::rules::Rulebook;
@@ -65,6 +65,12 @@ impl Flags {
     pub(crate) const SPONSORED: Self = Self(2);
     /// It has waited for a callee, and has never left its own contract's line for that.
     pub(crate) const KEPT_PLACE: Self = Self(4);
+    /// In a row, that the tokens which are attached to it follow.
+    const HAS_TOKENS: Self = Self(8);
+
+    fn has(self, flag: Self) -> bool {
+        self.0 & flag.0 != 0
+    }
 
     pub(crate) fn with(self, flag: Self, is_set: bool) -> Self {
         Self(if is_set { self.0 | flag.0 } else { self.0 & !flag.0 })
@@ -86,13 +92,15 @@ pub(crate) struct Needs {
 
 /// The fields of a [`Prepaid`] that rules 1 lacked, as its row stores them.
 #[derive(Clone, Copy)]
-pub(crate) struct Added(Pins, Needs);
+pub(crate) struct Added(Pins, Needs, Option<Tokens>);
 
 impl BorshSerialize for Added {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
-        let Self(pins, needs) = self;
-        pins.serialize(out)?;
-        if pins.prices < Rules::FOURTH { Ok(()) } else { needs.serialize(out) }
+        let Self(pins, needs, tokens) = self;
+        Pins { flags: pins.flags.with(Flags::HAS_TOKENS, tokens.is_some()), ..*pins }
+            .serialize(out)?;
+        (pins.prices >= Rules::FOURTH).then(|| needs.serialize(out)).transpose()?;
+        tokens.iter().try_for_each(|tokens| tokens.serialize(out))
     }
 }
 
@@ -100,7 +108,8 @@ impl BorshDeserialize for Added {
     fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
         let pins = Pins::deserialize_reader(input)?;
         let needs = (pins.prices >= Rules::FOURTH).then(|| Needs::deserialize_reader(input));
-        Ok(Self(pins, needs.transpose()?.unwrap_or_default()))
+        let tokens = pins.flags.has(Flags::HAS_TOKENS).then(|| Tokens::deserialize_reader(input));
+        Ok(Self(pins, needs.transpose()?.unwrap_or_default(), tokens.transpose()?))
     }
 }
 
@@ -129,6 +138,9 @@ pub(crate) struct Prepaid {
     pub(crate) pins: Option<Pins>,
     #[borsh(skip)]
     pub(crate) needs: Needs,
+    /// They are a part of its reserve.
+    #[borsh(skip)]
+    pub(crate) tokens: Option<Box<Tokens>>,
 }
 
 impl Prepaid {
@@ -156,16 +168,18 @@ impl Prepaid {
                 is_upgrade: matches!(transaction.body().action, Action::Upgrade { .. }),
                 ..Needs::default()
             },
+            tokens: transaction.body().action.tokens().map(Box::new),
         }
     }
 
     pub(crate) fn added(&self) -> Option<Added> {
-        self.pins.map(|pins| Added(pins, self.needs))
+        self.pins.map(|pins| Added(pins, self.needs, self.tokens.as_deref().copied()))
     }
 
     pub(crate) fn with_added(self, added: Option<Added>) -> Self {
-        let (pins, needs) = added.map(|Added(pins, needs)| (pins, needs)).unzip();
-        Self { pins, needs: needs.unwrap_or_default(), ..self }
+        let (pins, needs) = added.map(|Added(pins, needs, _)| (pins, needs)).unzip();
+        let tokens = added.and_then(|it| it.2).map(Box::new);
+        Self { pins, needs: needs.unwrap_or_default(), tokens, ..self }
     }
 
     /// What it takes of the pool of memory as a computation.
@@ -191,7 +205,7 @@ impl Prepaid {
     }
 
     pub(crate) fn has(&self, flag: Flags) -> bool {
-        self.pins.is_some_and(|pins| pins.flags.0 & flag.0 != 0)
+        self.pins.is_some_and(|pins| pins.flags.has(flag))
     }
 
     pub(crate) fn set(&mut self, flag: Flags, is_set: bool) {
@@ -223,6 +237,7 @@ impl Prepaid {
             method,
             input,
             value,
+            tokens: self.tokens.as_deref().copied(),
             max_memory_mib: self.needs.max_memory_mib,
             held,
             held_at,

@@ -1,6 +1,6 @@
 //! What a caller asks of a contract, whether a block holds the call or it is only tried.
 
-use marrowgate_types::{Address, Amount, Height, Nonce, Rules, Timestamp};
+use marrowgate_types::{Address, Amount, Height, Nonce, Rules, Timestamp, Tokens};
 
 use crate::world::contracts::Code;
 
@@ -11,6 +11,7 @@ pub(crate) struct Request<'a> {
     pub(crate) method: &'a str,
     pub(crate) input: &'a [u8],
     pub(crate) value: Amount,
+    pub(crate) tokens: Option<Tokens>,
     /// 0 stands for an ordinary call's memory.
     pub(crate) max_memory_mib: u16,
     pub(crate) held: Height,

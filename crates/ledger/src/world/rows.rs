@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::BorshSerialize;
 use hashbrown::DefaultHashBuilder;
+use marrowgate_proof::layout::token_namesake_key;
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Positions};
 
@@ -55,6 +56,8 @@ pub(crate) struct Rows {
     namesakes: Option<Tree>,
     /// Whether members' accounts lie in the first tree, though one guardian's all have the same name.
     pub(crate) keeps_members_together: bool,
+    /// Whether a namesake's key ends in its address, as in a token.
+    pub(crate) lists_namesakes: bool,
     /// How many rows commits have written there. Only its growth means anything.
     pub(crate) namesakes_written: u64,
     /// In the order in which they were first named, so no hash order shows.
@@ -72,6 +75,7 @@ impl Rows {
             tree,
             namesakes,
             keeps_members_together: false,
+            lists_namesakes: false,
             namesakes_written: 0,
             slots,
             index,
@@ -88,6 +92,14 @@ impl Rows {
     /// The tree of namesakes as of the last commit, if there are any.
     pub(crate) fn namesakes(&self) -> Option<&Tree> {
         self.namesakes.as_ref().filter(|tree| !tree.is_empty())
+    }
+
+    fn namesake_key(&self, address: Address) -> Vec<u8> {
+        if self.lists_namesakes {
+            token_namesake_key(address)
+        } else {
+            namesakes::key(address).into()
+        }
     }
 
     /// Begins to keep new namesakes apart. The rows must be committed.
@@ -138,7 +150,7 @@ impl Rows {
     /// Reads a slot, given what the first tree has for it.
     fn fill(&mut self, at: usize, mut stored: Option<AccountRow>) -> Result<()> {
         if let (None, Some(tree)) = (stored, self.namesakes()) {
-            let value = tree.get(&namesakes::key(self.slots[at].address))?;
+            let value = tree.get(&self.namesake_key(self.slots[at].address))?;
             stored = value.map(|value| decode(&value.bytes)).transpose()?;
         }
         self.slots[at].read(stored);
@@ -273,7 +285,7 @@ impl Rows {
                 make(&changes[number], stored, out)
             },
         )?;
-        let Some(tree) = &mut self.namesakes else { return Ok(()) };
+        let Some(tree) = &self.namesakes else { return Ok(()) };
         let new = changes.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
         let mut new = Vec::from_iter(new.map(|(change, _)| (*address(change), change)));
         let mut found = Vec::new();
@@ -283,8 +295,9 @@ impl Rows {
         found.extend(namesakes::among(&self.tree, &new)?);
         self.tree.update(found.iter().map(|(address, _)| (address.0, None)))?;
         let mut found =
-            Vec::from_iter(found.iter().map(|&(it, change)| (namesakes::key(it), change)));
-        found.sort_unstable_by_key(|&(key, _)| key);
+            Vec::from_iter(found.iter().map(|&(it, change)| (self.namesake_key(it), change)));
+        found.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+        let tree = self.namesakes.as_mut().expect("it was there");
         self.namesakes_written += found.len() as u64;
         Ok(tree.rewrite(found.iter().map(|(key, _)| &key[..]), &|number, stored, out| {
             make(found[number].1, stored, out)

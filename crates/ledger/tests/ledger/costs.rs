@@ -24,7 +24,8 @@ fn the_published_costs_are_those_in_the_code() {
         ("`iter_next` on a snapshot", CURRENT.scan),
         ("`storage_set` `storage_remove` `snapshot_remove`", CURRENT.write),
         ("`snapshot_keep`", CURRENT.keep),
-        ("`transfer`", CURRENT.transfer),
+        ("`transfer` `token_transfer` `token_mint`", CURRENT.transfer),
+        ("`token_burn` `token_accept`", CURRENT.copy),
         ("`mul_div`", CURRENT.mul_div),
         ("`hash`", CURRENT.hash),
         ("`sha256`", CURRENT.sha256),
@@ -43,6 +44,9 @@ fn the_published_costs_are_those_in_the_code() {
             "beyond {FREE_BRANCHES} adds {} fuel to a read and {} to a write",
             CURRENT.read_per_branch, CURRENT.write_per_branch
         ),
+        format!("that a call moves | {} |", CURRENT.token_read),
+        format!("| `token_next` | {} | 0 | {} unless", CURRENT.token_scan, CURRENT.token_read),
+        format!("holder costs {} more", CURRENT.per_credit),
         format!("| {NONCE_WORD_UNITS} units |"),
         format!("| `vote_check` | {} | {} |", check.base, check.per_point),
         format!("| `ristretto_sum` | {} | {} | {any_factors} if", points.base, points.per_point),
@@ -67,6 +71,7 @@ fn the_published_limits_are_those_in_the_code() {
         Iterators,
         Snapshots,
         SumFuel,
+        Purses,
     ]) {
         assert!(
             page.contains(&limit.to_string()),

@@ -31,6 +31,7 @@ mod promises;
 mod puppet;
 mod scheduling;
 mod second_thoughts;
+mod tokens;
 mod upgrades;
 mod versions;
 mod waiting;

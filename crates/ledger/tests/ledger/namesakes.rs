@@ -10,7 +10,7 @@ use crate::puppet::*;
 const MOST_CHUNKS: usize = 16;
 
 /// Addresses that differ from `address` in one nibble each, and enough beside it to split a bucket.
-fn comb(address: Address) -> Vec<Address> {
+pub(crate) fn comb(address: Address) -> Vec<Address> {
     let flipped = |at: usize, bits: u8| {
         let mut other = address;
         other.0[at] ^= bits;

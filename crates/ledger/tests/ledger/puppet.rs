@@ -14,13 +14,24 @@ pub(crate) static CODE: LazyLock<Vec<u8>> =
     LazyLock::new(|| wat::parse_str(include_str!("puppet.wat")).unwrap());
 
 /// The puppet with what rules 4 added. The first one must keep its bytes, which released roots depend on.
-pub(crate) static LATER_CODE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let (imports, orders) = include_str!("later.wat").split_once(";; Orders").unwrap();
-    let text = include_str!("puppet.wat")
-        .replacen("  (memory", &format!("{imports}  (memory"), 1)
-        .replacen("    block block", &format!("    ;; Orders{orders}    block block"), 1);
+pub(crate) static LATER_CODE: LazyLock<Vec<u8>> =
+    LazyLock::new(|| with(&[include_str!("later.wat")]));
+
+/// The same with tokens.
+pub(crate) static TOKEN_CODE: LazyLock<Vec<u8>> =
+    LazyLock::new(|| with(&[include_str!("later.wat"), include_str!("tokens.wat")]));
+
+fn with(additions: &[&str]) -> Vec<u8> {
+    let text = additions.iter().fold(include_str!("puppet.wat").to_owned(), |text, added| {
+        let (imports, orders) = added.split_once(";; Orders").unwrap();
+        text.replacen("  (memory", &format!("{imports}  (memory"), 1).replacen(
+            "    block block",
+            &format!("    ;; Orders{orders}    block block"),
+            1,
+        )
+    });
     wat::parse_str(text).unwrap()
-});
+}
 
 /// Where operations write their results.
 pub(crate) const SCRATCH: u32 = 65_552;
@@ -59,6 +70,13 @@ pub(crate) enum Op {
     Sha256,
     Verify,
     Debug,
+    PayToken,
+    Mint,
+    Burn,
+    Accept,
+    ReadToken,
+    MintToHolders,
+    ShowSeen,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -188,6 +206,20 @@ impl Script {
     /// Pays the members 0 to `count` - 1.
     pub(crate) fn pay_many(self, count: u32, each: u128) -> Self {
         self.pay(member(0), each).times(count).counting(0)
+    }
+
+    pub(crate) fn with_amount(mut self, op: Op, addresses: &[Address], amount: u128) -> Self {
+        let mut args = Vec::from_iter(addresses.iter().map(|it| self.place(&it.0)[0]));
+        args.push(self.place(&amount.to_le_bytes())[0]);
+        self.op(op, &args)
+    }
+
+    pub(crate) fn mint(self, to: Address, amount: u128) -> Self {
+        self.with_amount(Op::Mint, &[to], amount)
+    }
+
+    pub(crate) fn pay_token(self, token: Address, to: Address, amount: u128) -> Self {
+        self.with_amount(Op::PayToken, &[token, to], amount)
     }
 
     pub(crate) fn event(mut self, name: &[u8], data: &[u8]) -> Self {

@@ -16,7 +16,9 @@ use super::lines::Lines;
 use super::money::Money;
 use super::steps::Steps;
 use super::timelines::Timeline;
+use super::tokens::TokenBooks;
 use super::{Checked, demand, violation};
+use crate::issuer;
 use crate::{Counts, Seen, Setup};
 
 pub(super) struct Known {
@@ -37,13 +39,15 @@ struct Branch {
     steps: Steps,
     lines: Lines,
     money: Money,
+    tokens: TokenBooks,
 }
 
 impl Branch {
     fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {
         self.steps.apply(block, state)?;
         self.lines.apply(block, state)?;
-        self.money.apply(block, state)
+        self.money.apply(block, state)?;
+        self.tokens.apply(block, state)
     }
 }
 
@@ -174,7 +178,12 @@ impl Chain {
             return Ok(branch);
         }
         let money = Money::new(&self.setup, self.ledger.genesis());
-        let mut branch = Branch { steps: Steps::default(), lines: Lines::default(), money };
+        let mut branch = Branch {
+            steps: Steps::default(),
+            lines: Lines::default(),
+            money,
+            tokens: TokenBooks::default(),
+        };
         for (block, known) in self.lineage(tip).collect::<Vec<_>>().into_iter().rev() {
             branch.apply(block, &known.state)?;
         }
@@ -293,6 +302,16 @@ impl Chain {
             counts[Seen::Denied] +=
                 u64::from(!receipt.has_used_its_nonce() && !receipt.has_lost_its_nonce());
             counts[Seen::TakenBack] += receipt.taken_back().len() as u64;
+            let is_payout = long && receipt.call().is_some_and(|it| it.method == issuer::METHOD);
+            let is_large = receipt.call().is_some_and(|it| it.payees.is_none());
+            let succeeded = receipt.status == Status::Succeeded;
+            let cause = receipt.failure().map(|it| &it.cause);
+            counts[Seen::TokenPayout] += u64::from(is_payout && is_large && succeeded);
+            counts[Seen::TokenPayoutCancelled] +=
+                u64::from(is_payout && cause.is_some_and(|it| it.is_interruption()));
+            let is_in_payout = !block.block.continuations.is_empty();
+            counts[Seen::TokenTransfer] +=
+                u64::from(receipt.kind == Kind::TransferToken && succeeded && is_in_payout);
             counts[Seen::Cancelled] += u64::from(cancelled);
         }
     }

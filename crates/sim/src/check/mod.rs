@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `chain` | every confirmed block, on every branch, and which of them are final |
 //! | `timelines` | which timeline each block and node belongs to, and what each restart claimed |
-//! | `steps`, `lines`, `money` | one branch's continuations, locks and balances |
+//! | `steps`, `lines`, `money`, `tokens` | one branch's continuations, locks and balances |
 //! | `votes` | the votes on the wire |
 //! | `served` | what each node has told its clients |
 
@@ -15,6 +15,7 @@ mod money;
 mod served;
 mod steps;
 mod timelines;
+mod tokens;
 mod votes;
 
 use std::collections::BTreeMap;

@@ -4,7 +4,7 @@ use marrowgate_sim::{
     FIRST_SEED_FROM_RULES_5, FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY,
     FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES,
     FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_STORY,
-    FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
+    FIRST_SEED_WITH_TOKENS, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -24,6 +24,7 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
         &[Seen::RestartAfterWipe],
         &Seen::OF_UPGRADES,
         &Seen::OF_MEMBERS,
+        &Seen::OF_TOKENS,
         &Seen::OF_CHANGES,
         &Seen::OF_EMERGENCIES,
         &Seen::OF_STORIES,
@@ -51,6 +52,14 @@ fn seeds_with_members_accounts_let_only_their_keys_spend_and_conserve_money() {
     let sweep = passes((FIRST_SEED_WITH_MEMBERS..).take(200), None);
     for seen in Seen::OF_MEMBERS {
         assert!(sweep.seeds[seen] >= 5, "too few reached: {}\n{sweep}", seen.words());
+    }
+}
+
+#[test]
+fn seeds_with_a_token_pay_its_holders_at_once_and_conserve_its_supply() {
+    let sweep = passes((FIRST_SEED_WITH_TOKENS..).take(120), None);
+    for seen in Seen::OF_TOKENS.into_iter().chain([Seen::StateSync, Seen::DroppedAtLanding]) {
+        assert!(sweep.seeds[seen] >= 2, "too few reached: {}\n{sweep}", seen.words());
     }
 }
 

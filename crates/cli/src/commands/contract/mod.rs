@@ -12,7 +12,7 @@ use anyhow::{Context, bail};
 use marrowgate_abi::{Interface, Kind, lists_types};
 use marrowgate_client::Client;
 use marrowgate_client::api::{Bytes, CallRequest, FunctionCost, Level};
-use marrowgate_types::{Action, Address, Amount, Hash, MAX_MEMORY_MIB, Units};
+use marrowgate_types::{Action, Address, Amount, Hash, MAX_MEMORY_MIB, Params, Tokens, Units};
 use serde_json::{Value, json};
 
 use crate::Global;
@@ -92,6 +92,12 @@ struct Payment {
     /// Coins to attach, which come back if the call fails
     #[arg(long, value_name = "COINS", default_value = "0")]
     value: String,
+    /// The contract whose token to attach
+    #[arg(long, value_name = "ADDRESS", requires = "token_value")]
+    token: Option<Address>,
+    /// How much of it, with the decimals of coins. It comes back if the call fails
+    #[arg(long, value_name = "AMOUNT", requires = "token")]
+    token_value: Option<String>,
     #[command(flatten)]
     units: CallArgs,
     /// The most memory that the call may have, in MiB [default: what it needs in simulation and a
@@ -99,6 +105,15 @@ struct Payment {
     #[arg(long, value_name = "MIB")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_MEMORY_MIB)))]
     max_memory_mib: Option<u16>,
+}
+
+impl Payment {
+    fn tokens(&self, params: &Params) -> anyhow::Result<Option<Tokens>> {
+        let Some((token, text)) = self.token.zip(self.token_value.as_ref()) else {
+            return Ok(None);
+        };
+        Ok(Some(Tokens { token, amount: parse_coins(text, params)? }))
+    }
 }
 
 #[derive(clap::Args)]
@@ -212,7 +227,12 @@ async fn call(Call { target, payment, name, wait }: Call, global: &Global) -> an
     let session = Session::open(global, &wait).await?;
     let input = target.encode_input(&session.client.at(Level::Confirmed)).await?;
     let (Target { address, method, .. }, value) = (target, session.amount(&payment.value)?);
-    let (coins, digest) = (value.to_coins(session.params.decimals), Hash::of(&input));
+    let (mut coins, digest) = (value.to_coins(session.params.decimals), Hash::of(&input));
+    let tokens = payment.tokens(&session.params)?;
+    if let Some(Tokens { token, amount }) = tokens {
+        coins =
+            format!("{coins}, {} of the token {token}", amount.to_coins(session.params.decimals));
+    }
     let words = format!("call {method:?} of {address} with {coins} and the input of hash {digest}");
     let (max_units, tip) = (Units::ZERO, Amount::ZERO);
     let terms = Action::Call(marrowgate_types::Call {
@@ -222,11 +242,12 @@ async fn call(Call { target, payment, name, wait }: Call, global: &Global) -> an
         value,
         max_units,
         tip,
-    });
+    })
+    .with_tokens(tokens);
     let prepare = async || {
         session.prepare(terms.clone().with_memory(payment.max_memory_mib), &payment.units).await
     };
-    if value == Amount::ZERO && !name.is_given() {
+    if value == Amount::ZERO && tokens.is_none() && !name.is_given() {
         return session.send_and_report(prepare().await?).await;
     }
     session.pay(name, words, terms.clone(), async |_| prepare().await).await
@@ -238,6 +259,7 @@ async fn simulate(args: Simulate, global: &Global) -> anyhow::Result<()> {
     let params = &client.params().await?;
     let request = CallRequest {
         value: parse_coins(&payment.value, params)?,
+        tokens: payment.tokens(params)?.map(Into::into),
         tip: payment.units.tip(params)?.unwrap_or_default(),
         max_units: payment.units.max_units,
         max_memory_mib: payment.max_memory_mib,

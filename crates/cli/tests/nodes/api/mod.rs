@@ -15,4 +15,5 @@ mod openapi;
 mod payments;
 mod refusals;
 mod strangers;
+mod tokens;
 mod verdicts;

@@ -76,6 +76,7 @@ async fn every_documented_route_answers_as_documented() {
         for info in [&counted, &failed, &running, &waiting] {
             let path = route
                 .replace("{address}", &address.to_string())
+                .replace("{token}", &contract.to_string())
                 .replace("{height}", &height.to_string())
                 .replace("{id}", &info.id.to_string())
                 .replace("{upgrade}", "0")

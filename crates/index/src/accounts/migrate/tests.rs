@@ -23,7 +23,7 @@ fn rows(height: u64) -> Vec<[Vec<u8>; 4]> {
     };
     let paid = |at, to: [u8; 32]| {
         let moved = (Reason::Payment, Change::In(Amount(1)), Some(CALLEE));
-        let key = payment_key(Address(to), place(at), 0);
+        let key = payment_key(Address(to).into(), place(at), 0);
         [old(&to, at), encode(&vec![moved]), key, encode(&(moved, None::<String>))]
     };
     let group = |key: Vec<u8>| [key, vec![9; 32]].concat();
@@ -34,8 +34,8 @@ fn rows(height: u64) -> Vec<[Vec<u8>; 4]> {
         paid(1, [0xff; 32]),
         paid(2, events_prefix(CALLEE)),
         same(old(b"lines", 0), Rows::Lines.key(place(0)), vec![4; 20]),
-        same(old(b"payouts", 0), Rows::Payouts.key(place(0)), vec![1]),
-        same(group(old(&[0xff; 33], 0)), group(Rows::Credits.key(place(0))), vec![6]),
+        same(old(b"payouts", 0), Rows::Payouts(None).key(place(0)), vec![1]),
+        same(group(old(&[0xff; 33], 0)), group(Rows::Credits(None).key(place(0))), vec![6]),
     ]
 }
 

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use marrowgate_api::{AccountEntry, Change, Reason};
 use marrowgate_disk::{Disk, FsDisk};
-use marrowgate_ledger::{Entry, Kind, Payments, Receipt, Status};
-use marrowgate_types::{Address, Amount, Nonce, Params, Rules, TxId, Units};
+use marrowgate_ledger::{Entry, Kind, Payments, Receipt, Status, TokenPayments};
+use marrowgate_types::{Address, Amount, Nonce, Params, Rules, Tokens, TxId, Units};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -222,7 +222,16 @@ fn pay_out(count: u32) {
     let (sender, contract, value) = (account(SENDER), account(u32::MAX), Amount(5));
     let credits = (1..=count).map(|rank| (account(rank), Amount(rank.into()))).sorted().collect();
     let (payments, more_events) = Default::default();
-    rig.land(Landing { call, contract, value, credits, payments, more_events });
+    rig.land(Landing {
+        call,
+        contract,
+        value,
+        credits,
+        payments,
+        attached: None,
+        tokens: Vec::new(),
+        more_events,
+    });
 
     let statements = rig.replayer.statements().unwrap();
     let first = |address| page(&statements, address, Side::From(EntryPosition::default())).unwrap();
@@ -248,7 +257,59 @@ fn pay_out(count: u32) {
     assert_eq!(row(contract), own);
 }
 
-fn page(statements: &Statements, address: Address, side: Side) -> Result<Page, IndexError> {
+#[test]
+fn a_payout_in_a_token_shows_in_that_history_alone() {
+    for count in [20, payouts::LARGE_CREDITS as u32] {
+        let (mut rig, call, contract) = (Rig::new(0), TxId([1; 32]), account(u32::MAX));
+        let credits = (1..=count).map(|rank| (account(rank), Amount(2))).sorted().collect();
+        let (minted, burned) = (Amount(u128::from(2 * count) - 1), Amount(4));
+        let tokens =
+            vec![TokenPayments { token: contract, payer: contract, credits, minted, burned }];
+        let attached = Some(Tokens { token: contract, amount: Amount(5) });
+        let (credits, (value, payments, more_events)) =
+            (vec![(account(9), Amount(3))], Default::default());
+        rig.land(Landing {
+            call,
+            contract,
+            value,
+            credits,
+            payments,
+            attached,
+            tokens,
+            more_events,
+        });
+
+        let statements = rig.replayer.statements().unwrap();
+        let row = |token, address| {
+            let entries = page(&statements, Holding { address, token }, Side::From(<_>::default()))
+                .unwrap()
+                .entries;
+            Vec::from_iter(entries.iter().map(|it| (it.reason, it.amount)))
+        };
+        let paid = |amount| (Reason::Payment, Change::In(Amount(amount)));
+        assert_eq!(
+            [None, Some(contract), Some(account(1))].map(|it| row(it, account(9))),
+            [vec![paid(3)], vec![paid(2)], vec![]]
+        );
+        assert_eq!(
+            row(Some(contract), account(SENDER)),
+            [(Reason::Value, Change::Out(Amount(5))), paid(2)]
+        );
+        let own = [
+            (Reason::Value, Change::In(Amount(5))),
+            (Reason::Minted, Change::In(minted)),
+            (Reason::Burned, Change::Out(burned)),
+            (Reason::Payment, Change::Out(minted + Amount(1))),
+        ];
+        assert_eq!(row(Some(contract), contract), own);
+    }
+}
+
+fn page(
+    statements: &Statements,
+    address: impl Into<Holding>,
+    side: Side,
+) -> Result<Page, IndexError> {
     statements.page_with(&|_| panic!("its lines are kept"), address, side, 1_000)
 }
 
@@ -271,7 +332,16 @@ fn pay_as_callee(rig: &mut Rig, amounts: std::ops::Range<u32>) {
     let credits = amounts.map(|it| (account(it), Amount(it.into()))).collect();
     let payments = vec![Payments { payer: account(0), credits, memo: Some("m".repeat(32)) }];
     let (value, credits, more_events) = Default::default();
-    rig.land(Landing { call, contract, value, credits, payments, more_events });
+    rig.land(Landing {
+        call,
+        contract,
+        value,
+        credits,
+        payments,
+        attached: None,
+        tokens: Vec::new(),
+        more_events,
+    });
 }
 
 fn amounts<'a>(pages: impl Iterator<Item = &'a Page>) -> Vec<u128> {

@@ -100,7 +100,7 @@ pub(crate) fn has_time_to_spare(world: &World, live: u64) -> bool {
 /// Credits that were staged while others waited to be folded bring their own effort. So whoever keeps
 /// paying cannot make the backlog grow for ever, and a lone payout's landing is not felt.
 fn fold(block: &mut Block, share: u64) -> Result<u64> {
-    let (rates, fresh) = (&block.world.rulebook.rates, block.world.accounts.layers.take_fresh());
+    let (rates, fresh) = (&block.world.rulebook.rates, block.world.take_fresh());
     block.effort.offer(share + fresh * (rates.credit + rates.row));
     fold_on_offer(block, twice_staged(&block.world) + fresh)
 }
@@ -108,14 +108,14 @@ fn fold(block: &mut Block, share: u64) -> Result<u64> {
 /// Folds up to `left` credits while effort is on offer, and gives how many more could be.
 fn fold_on_offer(block: &mut Block, mut left: u64) -> Result<u64> {
     let rates = &block.world.rulebook.rates;
-    while left > 0 && block.effort.is_on_offer() && block.world.accounts.layers.has_backlog() {
+    while left > 0 && block.effort.is_on_offer() && block.world.has_backlog() {
         let count = left.min(CREDITS_AT_ONCE as u64);
-        let folded = block.world.accounts.fold(count)?;
+        let folded = block.world.fold(count)?;
         let reaching = (rates.row * folded.span).min(rates.lookup * count);
         block.effort.spend(rates.credit * count + reaching + rates.lookup * folded.namesakes);
         left = if folded.has_come_round { 0 } else { left - count };
     }
-    Ok(if block.world.accounts.layers.has_backlog() { left } else { 0 })
+    Ok(if block.world.has_backlog() { left } else { 0 })
 }
 
 /// Gives `for_steps` to the steps, or half of it if calls are ready, and the rest of `size` to the lines.
