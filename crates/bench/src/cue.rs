@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures_util::future::join_all;
 use marrowgate_client::{Client, NonceUse, Signer, Wait};
-use marrowgate_types::{Action, Amount, Height, Nonce, Timestamp};
+use marrowgate_types::{Action, Amount, Height, Nonce, Oversized, Timestamp, Transaction};
 use tokio::time::sleep;
 
 use super::News;
@@ -27,6 +27,10 @@ pub(super) enum Cue {
     Payout,
     List,
     End,
+    /// The part that makes the list may begin.
+    ListDue,
+    /// It is done with that, whatever came of it.
+    ListOver,
     /// This part can begin.
     Ready(u32),
     /// All that this part sent has ended.
@@ -34,6 +38,12 @@ pub(super) enum Cue {
 }
 
 impl Cue {
+    /// The transaction that gives this cue and does nothing else.
+    pub(super) fn bare(self, operator: &Signer, origin: &Origin) -> Result<Transaction, Oversized> {
+        let nothing = Action::Transfer { to: operator.address(), amount: Amount(1) };
+        operator.sign_with(self.nonce(origin), nothing)
+    }
+
     pub(super) fn nonce(self, origin: &Origin) -> Nonce {
         let number = match self {
             Self::Counter => 0,
@@ -41,6 +51,9 @@ impl Cue {
             Self::Payout => 2,
             Self::List => 3,
             Self::End => 4,
+            Self::ListDue => 5,
+            Self::ListOver => 6,
+            // Part 1 gives neither of these.
             Self::Ready(part) => 3 + 2 * part,
             Self::Done(part) => 4 + 2 * part,
         };
@@ -59,8 +72,7 @@ pub(super) struct Cues<'a> {
 impl Cues<'_> {
     /// Gives a cue that does nothing else.
     pub(super) async fn give(&self, cue: Cue) -> anyhow::Result<()> {
-        let nothing = Action::Transfer { to: self.operator.address(), amount: Amount(1) };
-        let signed = self.operator.sign_with(cue.nonce(self.origin), nothing)?;
+        let signed = cue.bare(self.operator, self.origin)?;
         self.client.send(&signed, Wait::FINAL, |_| ()).await?;
         Ok(())
     }

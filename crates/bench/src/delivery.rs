@@ -228,6 +228,11 @@ impl Operation {
         operation
     }
 
+    /// Gives `cue` during the load, through whatever faults there are.
+    pub(super) fn cue(run: &Arc<Run>, cue: Cue) -> Self {
+        Self::deliver(run, cue.bare(&run.operator, &run.population.origin), None)
+    }
+
     pub(super) fn send(run: &Arc<Run>, action: Action) -> Self {
         Self::deliver(run, run.operator.sign(action), None)
     }

@@ -179,8 +179,8 @@ async fn open(
 /// What this part will do once the load begins.
 enum Role<'a> {
     First(Props<'a>),
-    /// It follows the first's payout, if there is one.
-    Other(Option<Operation>),
+    /// It follows the first's payout, if there is one, and may make the list.
+    Other(Option<Operation>, Option<list::Rows>),
 }
 
 impl<'a> Role<'a> {
@@ -192,13 +192,21 @@ impl<'a> Role<'a> {
         devnet: Option<&'a Devnet>,
     ) -> Self {
         let pays = scenario.payout.is_some().then(|| payout::amounts(population));
-        let Some(witness) = witness.filter(|_| !scenario.part.is_first()) else {
-            let rows = scenario.list.as_ref().map(|it| list::Rows::new(it, population));
-            return Self::First(Props { pays, rows, operators, devnet });
+        let expect = |cue, pays| Some(Operation::expect(witness?, &population.origin, cue, pays));
+        let rows = match &scenario.list {
+            Some(list) if scenario.part.number == scenario.list_part() => {
+                Some(list::Rows::new(list, population))
+            }
+            Some(list) => {
+                expect(Cue::List, list::amounts(list, population));
+                None
+            }
+            None => None,
         };
-        let expect = |cue, pays| Operation::expect(witness, &population.origin, cue, pays);
-        scenario.list.iter().for_each(|it| drop(expect(Cue::List, list::amounts(it, population))));
-        Self::Other(pays.map(|pays| expect(Cue::Payout, pays)))
+        if scenario.part.is_first() {
+            return Self::First(Props { pays, rows, operators, devnet });
+        }
+        Self::Other(pays.and_then(|pays| expect(Cue::Payout, pays)), rows)
     }
 }
 
@@ -264,7 +272,7 @@ pub async fn run(
         None => (client.status().await?.final_height, now()),
     };
     sleep(Duration::from_millis(began.ms_since(now()))).await;
-    let run = Arc::new(Run {
+    let mut run = Run {
         record: Record::new(
             &genesis.params,
             Book::new(origin.shape, prepared),
@@ -297,12 +305,20 @@ pub async fn run(
         operator,
         witness,
         news,
-    });
+        signed: Default::default(),
+    };
+    if run.scenario.load.sign_first {
+        *run.signed.get_mut() = block_in_place(|| traffic::sign_first(&run, &stage));
+        (run.start, run.record.get_mut().began) = (Instant::now(), now());
+    }
+    let run = Arc::new(run);
     let _listeners = watch::start(&run, streams);
     let play = async {
         match role {
             Role::First(props) => script::play(&run, client, &stage, props).await,
-            Role::Other(payout) => script::play_along(&run, client, &stage, payout).await,
+            Role::Other(payout, rows) => {
+                script::play_along(&run, client, &stage, payout, rows).await
+            }
         }
     };
     let report = tokio::select! {

@@ -108,6 +108,7 @@ fn add(all: &mut Report, one: &Report, part: Part) {
     }
     let followers = all.followers.take().into_iter().chain(one.followers.clone());
     all.followers = followers.max_by_key(|it| it.lag.p99_ms);
+    all.list = all.list.take().or_else(|| one.list.clone());
     all.transactions += one.transactions;
     all.violations += one.violations;
     let examples = one.violation_examples.iter().map(|it| format!("part {}: {it}", part.number));

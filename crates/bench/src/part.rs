@@ -1,6 +1,7 @@
 //! Which share of a run one load machine does.
 //!
-//! Part 1 does the long work, the faults and the closing checks. The others share the senders and the
+//! Part 1 does the long work, the faults and the closing checks. Part 2 may make the list.
+//! The others share the senders and the
 //! reads, among one population. A run that is not split is part 1 of 1, and does it all.
 
 use std::str::FromStr;
@@ -58,15 +59,19 @@ impl Part {
         Share { place: self.number - 1, of: self.of }
     }
 
-    /// Its share of the ordinary traffic, if the last `reading_parts` only read.
-    pub(super) fn sending(self, reading_parts: u32) -> Option<Share> {
-        self.among(2, self.of.saturating_sub(reading_parts))
+    /// Its share of the ordinary traffic, if the first `working_parts` do the long work and the last
+    /// `reading_parts` only read.
+    pub(super) fn sending(self, working_parts: u32, reading_parts: u32) -> Option<Share> {
+        self.among(working_parts + 1, self.of.saturating_sub(reading_parts))
     }
 
     /// Its share of the reads.
-    pub(super) fn reading(self, reading_parts: u32) -> Option<Share> {
-        let first =
-            if reading_parts == 0 { 2 } else { (self.of + 1).saturating_sub(reading_parts) };
+    pub(super) fn reading(self, working_parts: u32, reading_parts: u32) -> Option<Share> {
+        let first = if reading_parts == 0 {
+            working_parts + 1
+        } else {
+            (self.of + 1).saturating_sub(reading_parts)
+        };
         self.among(first, self.of)
     }
 
@@ -99,9 +104,12 @@ mod tests {
 
     #[test]
     fn the_parts_do_each_piece_of_work_once() {
-        for (of, reading_parts) in [(1, 0), (1, 2), (2, 0), (6, 0), (6, 2), (3, 1)] {
+        for (of, working, reading_parts) in
+            [(1, 1, 0), (1, 1, 2), (2, 1, 0), (6, 1, 0), (6, 1, 2), (3, 1, 1), (3, 2, 0), (8, 2, 2)]
+        {
             for work in [Part::sending, Part::reading] {
-                let shares = (1..=of).filter_map(|number| work(Part { number, of }, reading_parts));
+                let shares =
+                    (1..=of).filter_map(|number| work(Part { number, of }, working, reading_parts));
                 let pieces = |it: Share| (0..it.count(103)).map(move |n| it.nth(n.into()));
                 let mut done: Vec<_> = shares.flat_map(pieces).collect();
                 done.sort_unstable();

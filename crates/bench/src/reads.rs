@@ -35,7 +35,8 @@ fn hot(accounts: Account) -> Vec<Account> {
 
 /// Reads at `rate` a second, by turns at confirmed and at final. It runs until it is dropped.
 pub(super) async fn read(run: Arc<Run>, rate: u32) {
-    let share = run.scenario.part.reading(run.scenario.load.reading_parts);
+    let share =
+        run.scenario.part.reading(run.scenario.list_part(), run.scenario.load.reading_parts);
     let rate = share.map_or(0, |share| share.count(rate));
     let Some(pause) = Duration::from_secs(1).checked_div(rate) else { return };
     let mut ticks = interval(pause);

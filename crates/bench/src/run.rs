@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::claims::Inviter;
 use super::connections::Connections;
+use super::delivery::Outgoing;
 use super::population::Population;
 use super::record::{Ms, Record};
 use super::roster::Roster;
@@ -46,6 +47,8 @@ pub(super) struct Run {
     /// If the run has several parts.
     pub(super) witness: Option<Witness>,
     pub(super) record: Mutex<Record>,
+    /// The load, if it is signed before the start, until that takes it.
+    pub(super) signed: Mutex<Vec<Vec<Outgoing>>>,
     pub(super) start: Instant,
     /// The last height before the load.
     pub(super) first_height: Height,

@@ -133,6 +133,9 @@ pub struct Load {
     /// Whether all members of a node know the same others, evenly spaced, as if their cooperative had
     /// given them one list. Otherwise each member's are drawn at random.
     pub rings: bool,
+    /// Whether all of the load is signed before the clock starts, so that signing limits no rate. It needs
+    /// a `duration`, and about 500 bytes of memory for each transaction.
+    pub sign_first: bool,
     /// Whether a sender who leaves a node sends what that had acknowledged to the next.
     pub resend: bool,
     /// Whether a sender that is told "full", or finds all `connections` in use, tries again or gives up.
@@ -177,6 +180,7 @@ impl Default for Load {
             observer: None,
             fallbacks: 5,
             rings: false,
+            sign_first: false,
             resend: false,
             retry_when_full: true,
             crowded: false,
@@ -225,6 +229,9 @@ pub struct List {
     pub at: When,
     /// How many members it pays.
     pub rows: u32,
+    /// In a run of several parts, whether part 2 makes the list and nothing else. Otherwise part 1 does.
+    #[serde(default)]
+    pub own_part: bool,
 }
 
 /// A change of producers. The newcomer is one more node, the last, and does not run until then.
@@ -377,15 +384,21 @@ impl Scenario {
 
     /// This part's share of the ordinary traffic.
     pub(super) fn sending(&self) -> Option<Share> {
-        self.part.sending(self.load.reading_parts)
+        self.part.sending(self.list_part(), self.load.reading_parts)
+    }
+
+    /// The number of the part that makes the list. No part up to that one sends or reads, unless it is alone.
+    pub(super) fn list_part(&self) -> u32 {
+        1 + u32::from(!self.part.is_whole() && self.list.as_ref().is_some_and(|it| it.own_part))
     }
 
     /// Refuses a run of several parts that they could not share.
     fn check_part(&self) -> anyhow::Result<()> {
         let Self { part, load, .. } = self;
         ensure!(
-            load.reading_parts.saturating_add(2) <= part.of,
-            "part 1 does the long work and {} only read, which leaves none of {} parts to send",
+            load.reading_parts.saturating_add(self.list_part()) < part.of,
+            "{} do the long work and {} only read, which leaves none of {} parts to send",
+            self.list_part(),
             load.reading_parts,
             part.of
         );
@@ -423,6 +436,11 @@ impl Scenario {
         ensure!(
             fractions.iter().all(|&part| part >= 0.0) && fractions.iter().sum::<f64>() <= 1.0,
             "`calls`, `tokens`, `votes`, `claims` and `sponsored` are fractions, which add up to at most 1"
+        );
+        ensure!(
+            !load.sign_first
+                || self.duration.is_some() && self.part.is_whole() && load.sponsored == 0.0,
+            "`sign_first` needs a `duration`, and goes with neither `--part` nor `sponsored`"
         );
         ensure!(load.keyless || load.claims == 0.0, "`claims` needs `keyless`");
         ensure!(load.claims > 0.0 || load.sponsored == 0.0, "`sponsored` needs `claims`");

@@ -3,8 +3,8 @@
 use std::future::pending;
 use std::sync::Arc;
 
-use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join_all, try_join_all};
+use futures_util::{FutureExt, stream};
 use marrowgate_client::Client;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -129,6 +129,7 @@ pub(super) async fn play_along(
     client: &Client,
     stage: &Stage,
     payout: Option<Operation>,
+    rows: Option<list::Rows>,
 ) -> anyhow::Result<Report> {
     let (scenario, cues) = (&run.scenario, cues(run, client));
     run.say("The load begins.".into());
@@ -142,7 +143,15 @@ pub(super) async fn play_along(
         tokio::join!(run.load_over.run_until_cancelled(moments), payout::rush(run, plan)).0?
     };
     let end = cues.hear(Cue::End).map(|_| run.end_load());
-    tokio::join!(
+    let list = async {
+        let (treasury, rows) = stage.treasury.zip(rows)?;
+        run.load_over.run_until_cancelled(cues.hear(Cue::ListDue)).await?;
+        let list = list::pay(run, client, treasury, rows).await;
+        Operation::cue(run, Cue::ListOver);
+        or_violation(run, "the list", list)
+    };
+    let (list, ..) = tokio::join!(
+        list,
         load(run, stage),
         surges(run, stage),
         follow_payout,
@@ -156,7 +165,7 @@ pub(super) async fn play_along(
     closing::check_nodes(run, height).await;
     let record = run.record.lock();
     let followers = FollowerFigures::new(&record, &run.roster, height);
-    Ok(Report { followers, lost_with_disk, ..Report::new(run, &record) })
+    Ok(Report { followers, list, lost_with_disk, ..Report::new(run, &record) })
 }
 
 /// The report of a run that was interrupted, or whose chain has stood still for too long. No balance has been checked.
@@ -171,15 +180,19 @@ pub(super) fn cut_short(run: &Run, what: String) -> Report {
 /// Sends the ordinary traffic, and ends the load if it has a duration.
 async fn load(run: &Arc<Run>, stage: &Stage) {
     let load = &run.scenario.load;
-    let stream = Stream { number: 0, begins: 0, rate: load.rate };
     let end = async {
         if let Some(duration) = run.scenario.duration {
             sleep_until(run.start + duration).await;
             run.end_load();
         }
     };
-    let orders = traffic::ordinary(run, stage, stream);
-    tokio::join!(traffic::offer(run, orders, load.request_size), end);
+    if load.sign_first {
+        let signed = stream::iter(std::mem::take(&mut *run.signed.lock()));
+        tokio::join!(traffic::offer_signed(run, signed, load.request_size), end);
+    } else {
+        let orders = traffic::ordinary(run, stage, Stream::of_the_load(run));
+        tokio::join!(traffic::offer(run, orders, load.request_size), end);
+    }
 }
 
 async fn surges(run: &Arc<Run>, stage: &Stage) {
@@ -221,7 +234,15 @@ async fn events(
         let due = OptionFuture::from(scenario.list.as_ref().map(|list| run.wait_until(list.at)));
         let (payout, (), is_due) =
             tokio::try_join!(payout::pay(run, plan, treasury, stage, pays), rush, due.map(Ok))?;
-        let Some(rows) = rows.filter(|_| is_due == Some(true)) else { return Ok((payout, None)) };
+        if is_due != Some(true) {
+            return Ok((payout, None));
+        }
+        let Some(rows) = rows else {
+            // The list's deposit must not come before the treasury's balance has been checked.
+            Operation::cue(run, Cue::ListDue);
+            run.load_over.run_until_cancelled(cues(run, client).hear(Cue::ListOver)).await;
+            return Ok((payout, None));
+        };
         let list = list::pay(run, client, treasury, rows).await;
         anyhow::Ok((payout, or_violation(run, "the list", list)))
     };

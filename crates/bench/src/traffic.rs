@@ -9,6 +9,7 @@ use marrowgate_treasury::load;
 use marrowgate_types::{Action, Amount, Call, Transaction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep_until;
 
@@ -49,6 +50,12 @@ pub(super) struct Stream {
     pub(super) number: u64,
     pub(super) begins: Ms,
     pub(super) rate: u32,
+}
+
+impl Stream {
+    pub(super) fn of_the_load(run: &Run) -> Self {
+        Self { number: 0, begins: 0, rate: run.scenario.load.rate }
+    }
 }
 
 /// This part's ordinary traffic, without end: Poisson arrivals, of the kinds and among the keys of the scenario.
@@ -133,31 +140,63 @@ pub(super) fn spread(
     (0..count).map(move |number| (number, now + (length * number / count).as_millis() as Ms))
 }
 
+/// `orders` in groups for signing, each of whole requests.
+fn groups(
+    mut orders: impl Iterator<Item = Order>,
+    request_size: usize,
+) -> impl Iterator<Item = Vec<Order>> {
+    let group_size = SIGNING_GROUP.next_multiple_of(request_size);
+    std::iter::from_fn(move || {
+        Some(orders.by_ref().take(group_size).collect::<Vec<_>>()).filter(|group| !group.is_empty())
+    })
+}
+
+fn sign_group(run: &Run, group: Vec<Order>) -> Vec<Outgoing> {
+    group.into_iter().map(|order| sign(run, order)).collect()
+}
+
+/// Signs all of the load that is due within the scenario's duration.
+pub(super) fn sign_first(run: &Run, stage: &Stage) -> Vec<Vec<Outgoing>> {
+    run.say("Signing the load.".into());
+    let length = run.scenario.duration.unwrap_or_default().as_millis();
+    let orders = ordinary(run, stage, Stream::of_the_load(run));
+    let due = orders.take_while(|order| u128::from(order.due) <= length);
+    let groups = Vec::from_iter(groups(due, run.scenario.load.request_size));
+    groups.into_par_iter().map(|group| sign_group(run, group)).collect()
+}
+
 /// Sends each of `orders` that falls due before the load ends: on time, or as soon as the backlog
 /// has room. So an overload cannot hide a wait by keeping a transaction from being sent.
 pub(super) async fn offer(
     run: &Arc<Run>,
-    mut orders: impl Iterator<Item = Order>,
+    orders: impl Iterator<Item = Order>,
     request_size: usize,
 ) {
-    let group_size = SIGNING_GROUP.next_multiple_of(request_size);
-    let groups = std::iter::from_fn(|| {
-        Some(orders.by_ref().take(group_size).collect::<Vec<_>>()).filter(|group| !group.is_empty())
-    });
-    let sign_group = |group: Vec<Order>| {
+    let signing = |group: Vec<Order>| {
         let run = run.clone();
-        spawn_blocking(move || group.into_iter().map(|order| sign(&run, order)).collect::<Vec<_>>())
+        spawn_blocking(move || sign_group(&run, group))
     };
-    let mut signed = stream::iter(groups).map(sign_group).buffered(GROUPS_AHEAD);
+    let signed = stream::iter(groups(orders, request_size)).map(signing).buffered(GROUPS_AHEAD);
+    offer_signed(run, signed.map(|it| it.expect("signing does not panic")), request_size).await;
+}
+
+/// The same for groups that are signed.
+pub(super) async fn offer_signed(
+    run: &Arc<Run>,
+    mut signed: impl futures_util::Stream<Item = Vec<Outgoing>> + Unpin,
+    request_size: usize,
+) {
     // Until then the backlog was full, so the nodes and not the bench had made it late.
     let mut held_until = 0;
     while let Some(group) = signed.next().await {
-        let mut group = group.expect("signing does not panic").into_iter();
+        let mut group = group.into_iter();
         loop {
             let request: Vec<_> = group.by_ref().take(request_size).collect();
             let Some(due) = request.last().map(|last| last.due) else { break };
-            let its_time = sleep_until(run.start + Duration::from_millis(due.into()));
-            run.load_over.run_until_cancelled(its_time).await;
+            if run.now() <= due {
+                let its_time = sleep_until(run.start + Duration::from_millis(due.into()));
+                run.load_over.run_until_cancelled(its_time).await;
+            }
             if run.load_length.get().is_some_and(|&length| due > length) {
                 return;
             }
