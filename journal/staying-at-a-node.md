@@ -51,3 +51,18 @@ One run each of `rings`, with dev builds on 8 cores of a busy machine. The ring'
 | the ring's own p99 | 25 to 29 s | 25 to 27 s |
 
 With 25% of the core for 15 s, or 5% of several cores, the old rule did not jam. In no run here did the jam outlast its cause, as it did on 60 machines.
+
+With members at 5,000 a second, `slow-entrance` gave the slow node's own a p99 of 2.89 s, and `voters` gave 2.36 s. That is 1.23 times, where 1.5 is required.
+
+## The bench
+
+| Change | What it gains |
+| --- | --- |
+| Fallbacks are drawn for each member, and a node gets at most twice an even share of the connections | One jam cannot stop strangers. It was not measured apart from the rule |
+| It listens to a node that is current though not ready, and gives laggards the scenario's patience | Those were 41 of the last trial's violations, and the rehearsal's one |
+| `longest_final_gap_ms` | The report showed 9.8 s while nothing was final for 65 |
+| `list.own_part` | The list no longer shares a machine with 500,000 waiting calls. Rehearsed with five parts and 60,000 members, without a violation |
+| `load.sign_first` | `peak` offers about 330,000 a second, where it offered 150,000 |
+| A quicker hash in the record, and less work under its lock | about 470,000, in a run half as long |
+
+The last two are a dev build's, against a node that refused most of the load. The record's one lock is still the limit, at 1.1 cores.

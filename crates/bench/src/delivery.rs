@@ -39,9 +39,7 @@ pub(super) struct Outgoing {
 /// until a node has all of it. The operator's requests need none, and are never given up.
 pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>, room: Option<OwnedSemaphorePermit>) {
     let senders = run.next_senders();
-    let mut record = run.record.lock();
     let lag = request.last().map_or(0, |last| run.now().saturating_sub(last.due));
-    record.generator_lag = record.generator_lag.max(lag);
     let member = match (&run.members, &request[..]) {
         (Some(connections), [only]) if let Some((from, false)) = only.effect.sender() => {
             Some((connections.clone(), from))
@@ -49,10 +47,15 @@ pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>, room: Option<Owned
         _ => None,
     };
     let told = if member.is_some() { Told::NotYet } else { Told::WithOthers };
-    let mut transactions = Vec::with_capacity(request.len());
-    for Outgoing { due, transaction, effect } in request {
-        record.send(transaction.id(), due, senders, effect, told);
-        transactions.push(transaction);
+    // The record's lock limits the bench's rate, so the transactions are moved outside it.
+    let (entries, transactions): (Vec<_>, Vec<_>) = request
+        .into_iter()
+        .map(|it| ((it.transaction.id(), it.due, it.effect), it.transaction))
+        .unzip();
+    let mut record = run.record.lock();
+    record.generator_lag = record.generator_lag.max(lag);
+    for (id, due, effect) in entries {
+        record.send(id, due, senders, effect, told);
     }
     drop(record);
     if let Some((connections, from)) = member {
@@ -96,7 +99,7 @@ impl Delivery {
     async fn finish(mut self, mut transactions: Vec<Transaction>) {
         while !transactions.is_empty() {
             let (acknowledged, again, pause) = self.attempt(transactions).await;
-            if self.run.scenario.load.resend && !acknowledged.is_empty() {
+            if !acknowledged.is_empty() {
                 tokio::spawn(self.clone().resend_if_moved(acknowledged));
             }
             if !again.is_empty() {
@@ -113,7 +116,7 @@ impl Delivery {
         })
     }
 
-    /// Sends once. Returns what was acknowledged, what to send again, and after what pause.
+    /// Sends once. Returns what was acknowledged and may need resending, what to send again, and after what pause.
     async fn attempt(
         &mut self,
         sent: Vec<Transaction>,
@@ -136,34 +139,35 @@ impl Delivery {
         let spread = sent.first().map_or(0, |first| u32::from(first.id().0[0]));
         let backed_off = self.pause_if_full * (256 + spread) / 512;
         self.pause_if_full = LONGEST_PAUSE.min(2 * self.pause_if_full);
+        let (node, now) = (nodes[client.node()], self.run.now());
+        let ids = Vec::from_iter(sent.iter().map(Transaction::id));
         let mut record = self.run.record.lock();
-        for (transaction, verdict) in sent.into_iter().zip(verdicts) {
-            let id = transaction.id();
+        for ((id, transaction), verdict) in ids.into_iter().zip(&sent).zip(&verdicts) {
             let Some(in_flight) = record.in_flight.get_mut(&id) else { continue };
-            in_flight.node = nodes[client.node()];
+            in_flight.node = node;
             let problem = match verdict {
                 Verdict::Accepted | Verdict::Known => {
-                    in_flight.acknowledged.get_or_insert(self.run.now());
-                    acknowledged.push(transaction);
+                    in_flight.acknowledged.get_or_insert(now);
+                    acknowledged.extend(self.run.scenario.load.resend.then(|| transaction.clone()));
                     continue;
                 }
                 Verdict::Refused(problem) | Verdict::Unknown(problem) => problem,
             };
             // No proxy stands before these nodes, so being turned away leaves no doubt.
-            self.in_doubt |= Refusal::of(Some(&problem)) == Refusal::InDoubt;
+            self.in_doubt |= Refusal::of(Some(problem)) == Refusal::InDoubt;
             pause = pause.max(RETRY_PAUSE);
             match problem.code {
                 ErrorCode::Busy if self.insists || self.in_doubt => {
                     record.refuse_as_full(id);
                     let asked = Duration::from_millis(problem.retry_after_ms.unwrap_or(0));
                     pause = pause.max(asked).max(backed_off);
-                    again.push(transaction);
+                    again.push(transaction.clone());
                 }
                 ErrorCode::Busy => {
                     record.refuse_as_full(id);
                     record.give_up(id);
                 }
-                ErrorCode::NotReady | ErrorCode::InDoubt => again.push(transaction),
+                ErrorCode::NotReady | ErrorCode::InDoubt => again.push(transaction.clone()),
                 // An earlier attempt got through, to a block that this node does not keep.
                 ErrorCode::NonceUsed | ErrorCode::HistoryUnavailable => {}
                 _ => {
@@ -174,6 +178,7 @@ impl Delivery {
                 }
             }
         }
+        drop(record);
         (acknowledged, again, pause)
     }
 

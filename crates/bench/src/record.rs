@@ -2,8 +2,9 @@
 //!
 //! Final blocks are entered once each, in order. Nothing here does I/O.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
+use foldhash::{HashMap, HashSet};
 use marrowgate_client::api::{
     BlockOutcomes, BlockSummary, BriefOutcomes, IdStart, Outcome, TransactionInfo, TxStatus,
 };
@@ -233,11 +234,11 @@ impl Record {
         began: Timestamp,
     ) -> Self {
         Self {
-            in_flight: HashMap::new(),
-            ids: HashMap::new(),
+            in_flight: HashMap::default(),
+            ids: HashMap::default(),
             book,
             samples: Vec::new(),
-            untold: HashMap::new(),
+            untold: HashMap::default(),
             outcomes_unknown: 0,
             waited_for_connection: 0,
             machine: Machine::default(),
@@ -254,7 +255,7 @@ impl Record {
             steps: Steps::new(params),
             line: VecDeque::new(),
             longest_line: 0,
-            waiting_calls: HashMap::new(),
+            waiting_calls: HashMap::default(),
             calls_run: [0; 2],
             refused_as_full: 0,
             parked_calls: 0,
@@ -266,7 +267,7 @@ impl Record {
             block_time_ms: params.block_time_ms,
             began,
             crowded,
-            given_up: HashSet::new(),
+            given_up: HashSet::default(),
         }
     }
 
