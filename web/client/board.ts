@@ -17,6 +17,7 @@ import { pause } from "./transport.ts";
 import {
   type Ballot,
   type BallotRules,
+  bankedOf,
   type CashOut,
   type CashOutTerms,
   costOf,
@@ -447,6 +448,8 @@ export class Board {
     if (isRevoked) return "a revocation waits in line before it, and would make it fail";
     if (proposal.part === "register") return null;
     if (await this.#isDead(proposal)) return "its id has been paid";
+    if (proposal.part === "fund" && bankedOf(proposal.action.order))
+      return "only `marrowgate treasury approve` can check a payout by bank, or its returns, against your records";
     const contract = this.#contract(proposal.part);
     const args = { proposal: proposal.id, basis: await view(contract, "basis") };
     // A whole simulation would run the payout.
@@ -476,6 +479,9 @@ export class Board {
     ]);
     const cost = async (it: PaymentOrder) => {
       if (typeof it.kind === "object" && ("Draw" in it.kind || "Release" in it.kind)) return 0n;
+      const due = bankedOf(it)?.due;
+      if (typeof due === "object" && "Returned" in due)
+        return BigInt(it.amount) - BigInt(due.Returned.from_pot);
       // What a list holds back goes into the pots, and so must be there too.
       if (pots && listOf(it)) return BigInt(it.amount);
       const whole = costOf(

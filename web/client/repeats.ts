@@ -1,6 +1,6 @@
 // Payments that the fund allows, and that may repeat another under a new id.
 
-import { listOf, type PaymentOrder } from "./treasury.ts";
+import { isReturn, listOf, type PaymentOrder } from "./treasury.ts";
 
 /** What a new payment's id is made of. Earlier releases took any text. */
 const PLAIN_ID = /^[\w.-]+$/;
@@ -11,7 +11,7 @@ export const isSameId = (one: string, other: string) => one.toLowerCase() === ot
 /** The last of `others` that is a list with the count and totals of `order`. The hash would miss the same file once a member has moved. */
 export function likeList(order: PaymentOrder, others: PaymentOrder[]): PaymentOrder | undefined {
   const figures = (it: PaymentOrder) => {
-    const list = listOf(it);
+    const list = isReturn(it) ? null : listOf(it);
     return list && [list.rows, it.amount, list.withheld, list.retained].join();
   };
   const own = figures(order);

@@ -2,6 +2,7 @@
 //
 // Integers of 64 bits or more are decimal strings, as in every contract's JSON.
 
+import { addressBytes } from "./address.ts";
 import type { Address, Amount, Hex, Level } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract, PreparedCall } from "./contract.ts";
@@ -67,12 +68,35 @@ export interface PaymentOrder {
     | { Returns: { hash: string; count: number } }
     | { Draw: { from: Pot; to: Address } }
     | { Earmark: { into: Pot } }
-    | { Release: { from: Pot } };
+    | { Release: { from: Pot } }
+    | { Banked: Banked };
   amount: Amount;
 }
 
 /** Coins in the fund that ordinary payments cannot spend. */
-export type Pot = "Tax" | "Equity";
+export type Pot = "Tax" | "Equity" | { Bank: string };
+
+/** A dividend or a list of which a bank pays a part, or the rows that it has returned of one. */
+export interface Banked {
+  due: "Listed" | "ListedDividend" | { Shares: Terms } | { Returned: { from_pot: Amount } };
+  list: List;
+  /** The hash of the private record, and the count and the total of what the bank pays. */
+  bank: { seal: string; rows: string; total: Amount };
+  is_put_back: boolean;
+}
+
+export function bankedOf({ kind }: PaymentOrder): Banked | null {
+  return typeof kind === "object" && "Banked" in kind ? kind.Banked : null;
+}
+
+/** Whether it pays again what a bank has returned, and so is no further income. */
+export function isReturn(order: PaymentOrder): boolean {
+  const due = bankedOf(order)?.due;
+  return typeof due === "object" && "Returned" in due;
+}
+
+/** A row that the bank pays has the address of all zeros. */
+export const isByBank = ({ member }: Row) => addressBytes(member.address).every((it) => it === 0);
 
 export interface Pots {
   total: Amount;
@@ -89,11 +113,15 @@ export function recipientOf({ kind }: PaymentOrder): Address | null {
 /** A dividend's terms, or null for any other payment. */
 export function termsOf({ kind }: PaymentOrder): Terms | null {
   if (kind === "Dividend") return { round_to: "1", minimum: "0", withheld_ppm: 0 };
+  const due = typeof kind === "object" && "Banked" in kind && kind.Banked.due;
+  if (typeof due === "object" && "Shares" in due) return due.Shares;
   return typeof kind === "object" && "DividendWith" in kind ? kind.DividendWith : null;
 }
 
-export function listOf({ kind }: PaymentOrder): List | null {
-  return typeof kind === "object" && "List" in kind ? kind.List : null;
+export function listOf(order: PaymentOrder): List | null {
+  const { kind } = order;
+  if (typeof kind === "object" && "List" in kind) return kind.List;
+  return termsOf(order) ? null : (bankedOf(order)?.list ?? null);
 }
 
 /** What the fund must hold for a payment to begin, if its record date has that many `members`. */
@@ -319,6 +347,11 @@ export class Treasury {
   /** The money that is kept for cash-outs, which no payment may spend. */
   setAside(level?: Level): Promise<Amount> {
     return this.fund.view("set_aside", {}, level);
+  }
+
+  /** What one pot holds. */
+  pot(pot: Pot, level?: Level): Promise<Amount> {
+    return this.fund.view("pot", { pot }, level);
   }
 
   /** What the pots hold, or null if the fund is of a release that had none. */

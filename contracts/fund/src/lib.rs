@@ -5,6 +5,7 @@
 
 #![no_std]
 
+mod bank;
 mod cash_outs;
 mod lists;
 mod payout;
@@ -14,7 +15,7 @@ mod rows;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     BankRun, Basis, CASH_OUT_MEMO, CashOut, CashOutTerms, Decision, Digest, Fate, FundAction,
-    ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Pots, Proposal,
+    ListChunk, NOBODY, Order, Page, Particulars, Payee, Payment, PaymentKind, Pot, Pots, Proposal,
     ProposalId, Prospect, Row, StatementLine, Terms, Upload, Who, check_new_name, check_title,
 };
 use treasury_core::approvals::{Approvals, Place, Proposals};
@@ -27,9 +28,9 @@ use crate::rows::Rows;
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
 /// Room for the longest order, its title and its basis.
-const MAX_INPUT_BYTES: usize = 448;
+const MAX_INPUT_BYTES: usize = 560;
 /// Room for that, a chunk of a list and its proof.
-const MAX_CHUNK_BYTES: usize = 9_600;
+const MAX_CHUNK_BYTES: usize = 9_728;
 /// Each line of a statement opens a kept snapshot, and a call may open 16.
 const DIVIDENDS_PER_PAGE: usize = 16;
 const MAX_MEMO_BYTES: usize = 32;
@@ -261,6 +262,37 @@ mod methods {
         pots::all()
     }
 
+    #[view]
+    fn pot(pot: Pot) -> Amount {
+        pots::held(pot)
+    }
+
+    /// The payout that has this seal.
+    #[view]
+    fn sealed(seal: Digest) -> Option<Payment> {
+        bank::sealed(&seal)
+    }
+
+    /// A page of the rows that an uploaded or paid `order` leaves to the bank, with their addresses on its
+    /// record date. An empty page need not be the last.
+    #[view]
+    fn bank_rows(order: Order, from: Option<Address>) -> Page<Row> {
+        Rows::to_pay(&order, lists::upload_record(&order).register).page_by_bank(from)
+    }
+
+    /// A page of the addresses of a payout's rows that have come back. An empty page is the end.
+    #[view]
+    fn returned(seal: Digest, after: Option<Address>) -> Vec<Address> {
+        bank::returned(&seal, after)
+    }
+
+    /// The number of the member or leaver at each address, and the register's revision.
+    #[view]
+    fn numbers(addresses: Vec<Address>) -> (u64, Vec<Option<u64>>) {
+        let number = |address| REGISTER.owner_of(address).map(|(number, _)| number);
+        (REGISTER.settled().revision, addresses.iter().map(number).collect())
+    }
+
     /// A page of the cash-outs after a number, or else of those that no run covers. Each has its member's
     /// id, unless that has changed since, another member has had it, or the cash-out has proved to be another's. An
     /// empty page is the end.
@@ -472,9 +504,14 @@ fn check_terms(order: &Order) {
     match order.kind {
         PaymentKind::Withdrawal { to } | PaymentKind::Draw { to, .. } => check_payee(&to),
         PaymentKind::List(list) => lists::require_whole(order, &list),
+        PaymentKind::Banked(banked) => {
+            lists::require_whole(order, &banked.list);
+            bank::check(order, banked.due, &banked.bank);
+        }
         PaymentKind::Returns { hash, count } => {
             cash_outs::check_returns(&hash, count, order.amount)
         }
+        PaymentKind::Earmark { into: Pot::Bank(seal) } => _ = bank::require_sealed(&seal),
         PaymentKind::Grant | PaymentKind::Earmark { .. } | PaymentKind::Release { .. } => {}
         PaymentKind::DividendWith(terms) if terms == Terms::PLAIN || !terms.are_sound() => {
             fail!(

@@ -6,13 +6,13 @@
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Cause, Digest, List, ListChunk, ListRows, MAX_LIST_CHUNK_BYTES, MAX_PAGE, NOBODY, Order,
-    PaymentKind, Upload, proves,
+    Upload, proves,
 };
 use treasury_core::layout::HOLDINGS;
 use treasury_core::page;
 use treasury_core::record_dates::Record;
 
-use crate::REGISTER;
+use crate::{REGISTER, bank, rows};
 
 /// By the id and the hash of the order. Lists with one id and other rows do not block one another.
 #[collection]
@@ -30,8 +30,7 @@ fn upload(key: &(String, Digest)) -> Upload {
 }
 
 fn list_of(order: &Order) -> List {
-    let PaymentKind::List(list) = order.kind else { fail!("this order is no list") };
-    list
+    order.kind.upload().or_fail("this order is no list")
 }
 
 pub(crate) fn begin(order: Order) {
@@ -39,11 +38,13 @@ pub(crate) fn begin(order: Order) {
     if UPLOADS.contains(&key) {
         return;
     }
+    // Returned rows have the addresses of their payout.
+    let origin = order.kind.origin().map(|it| bank::require_sealed(&it.seal));
+    let record = Record::present(origin.as_ref().map_or(REGISTER, rows::register_of));
     require!(
-        REGISTER.settled().revision == list.revision,
+        record.register.settled().revision == list.revision,
         "the register has changed since this list was read: run the command again"
     );
-    let record = Record::present(REGISTER);
     record.keep(&key.1);
     let (time_ms, [amount, withheld, retained]) = (record.time_ms, [Amount::ZERO; 3]);
     UPLOADS
@@ -66,7 +67,9 @@ pub(crate) fn load(order: &Order, ListChunk { index, rows: bytes, proof }: &List
     let holdings = HOLDINGS.at(register.0);
     let is_leavers =
         |address| register.departure(&address).is_some_and(|last| last.cause() == Cause::Left);
+    let may_be_by_bank = order.kind.bank().is_some() && order.kind.list().is_some();
     for row in rows.by_ref() {
+        require!(may_be_by_bank || !row.by_bank, "the bank can pay no row of this list");
         require!(row.paid().is_some(), "a row holds back more than its amount");
         let is_known = holdings.contains(&row.address) || is_leavers(row.address);
         require!(is_known, "a row's address is no member's or leaver's");
@@ -101,9 +104,9 @@ pub(crate) fn require_whole(order: &Order, list: &List) {
         chunks == all,
         "the list is half uploaded ({chunks} of {all} chunks): finish that first"
     );
+    let total = order.kind.list().map_or(Amount::ZERO, |_| order.amount);
     require!(
-        (rows, amount, withheld, retained)
-            == (list.rows, order.amount, list.withheld, list.retained),
+        (rows, amount, withheld, retained) == (list.rows, total, list.withheld, list.retained),
         "the list's rows do not have the count and the totals that its order states"
     );
 }
@@ -116,7 +119,7 @@ pub(crate) fn upload_record(order: &Order) -> Record {
 
 /// The record date of `order`, if it is a list that has been begun.
 pub(crate) fn record_of(order: &Order) -> Option<Record> {
-    let is_begun = matches!(order.kind, PaymentKind::List(_)) && UPLOADS.contains(&key_of(order));
+    let is_begun = order.kind.upload().is_some() && UPLOADS.contains(&key_of(order));
     is_begun.then(|| upload_record(order))
 }
 

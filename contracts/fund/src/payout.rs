@@ -4,12 +4,13 @@
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    ListRows, Order, Particulars, Payment, PaymentKind, Portion, Pot, Terms, share_of,
+    Banked, ListRows, Order, Particulars, Payment, PaymentKind, Portion, Pot, Terms, share_of,
 };
 use treasury_core::layout::Register;
 use treasury_core::payees::Forwarding;
 use treasury_core::record_dates::Record;
 
+use crate::bank::{self, Finder, Returning};
 use crate::{REGISTER, cash_outs, lists, pots};
 
 /// By a payment's id and a row's address on the record date: the other address that was paid.
@@ -67,6 +68,7 @@ pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Pay
             (particulars.withheld, particulars.retained) = (list.withheld, list.retained);
             paid = order.net();
         }
+        PaymentKind::Banked(banked) => paid = payout().banked(&banked, &mut particulars),
     }
     pots::fill(Pot::Tax, particulars.withheld);
     pots::fill(Pot::Equity, particulars.retained);
@@ -130,6 +132,50 @@ impl<'a> Payout<'a> {
             sum = Portion { paid: sum.paid + paid, withheld: sum.withheld + withheld };
         }
         sum
+    }
+
+    /// Returns what it paid in coins.
+    #[inline(never)]
+    fn banked(
+        mut self,
+        Banked { list, bank, .. }: &Banked,
+        particulars: &mut Particulars,
+    ) -> Amount {
+        let (order, then) = (self.order, self.then);
+        let (mut paid, mut found) = (Amount::ZERO, (0, Amount::ZERO));
+        let mut split = |address: &Address, part: Amount, is_by_bank: bool| {
+            if is_by_bank {
+                found = (found.0 + 1, found.1 + part);
+            } else {
+                self.send(address, part);
+                paid += part;
+            }
+        };
+        if let Some(terms) = order.kind.terms() {
+            let (total_shares, mut in_coins) = (then.weighable().total_shares, Finder::of(order));
+            for (address, shares) in then.shares() {
+                let Portion { paid, withheld } =
+                    terms.portion(share_of(order.amount, shares, total_shares));
+                split(&address, paid, paid > Amount::ZERO && in_coins.find(&address).is_none());
+                particulars.withheld += withheld;
+            }
+        } else {
+            let origin = order.kind.origin().map(|it| (it, bank::require_sealed(&it.seal)));
+            let mut returning = origin.as_ref().map(|(origin, payment)| {
+                pots::take(Pot::Bank(origin.seal), origin.from_pot);
+                Returning::of(origin.seal, payment)
+            });
+            for chunk in lists::chunks(order, None) {
+                for row in ListRows::of(&chunk) {
+                    returning.iter_mut().for_each(|it| it.take(&row));
+                    let part = row.paid().expect("each row was checked as it was loaded");
+                    split(&row.address, part, row.by_bank);
+                }
+            }
+            (particulars.withheld, particulars.retained) = (list.withheld, list.retained);
+        }
+        bank::close(&order.id, bank, found);
+        paid
     }
 
     fn list(mut self) {

@@ -10,7 +10,7 @@ const HELD: Map<Digest, Amount> = Map::new(b'Q');
 #[collection]
 const TOTAL: Value<(Amount, u64)> = Value::new(b'I');
 
-fn held(pot: Pot) -> Amount {
+pub(crate) fn held(pot: Pot) -> Amount {
     HELD.get(&hash_of(&pot)).unwrap_or_default()
 }
 

@@ -14,7 +14,7 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_sdk::{Cancelled, origin};
 use marrowgate_treasury_types::{
     BallotAction, Basis, Decision, Fate, FundAction, IS_LOST, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
-    NEEDS_CURRENT_BASIS, PaymentKind, Proposal, ProposalId, RegisterAction, proposal_id,
+    NEEDS_CURRENT_BASIS, Proposal, ProposalId, RegisterAction, proposal_id,
 };
 
 pub use crate::cancels::Place;
@@ -76,7 +76,7 @@ impl Action for FundAction {
 
     /// A list has the record date of its upload.
     fn has_record_date(&self) -> bool {
-        self.order.kind.pays_members() && !matches!(self.order.kind, PaymentKind::List(_))
+        self.order.kind.pays_members() && self.order.kind.upload().is_none()
     }
 
     fn is_overtaken(&self, _: Register, _: u64, now: u64) -> bool {

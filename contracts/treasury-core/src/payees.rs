@@ -51,7 +51,7 @@ impl Forwarding {
 
 /// `one < other`, by words. Members' accounts share most of their bytes, which `<` compares one by one.
 #[inline]
-fn precedes(one: &Address, other: &Address) -> bool {
+pub fn precedes(one: &Address, other: &Address) -> bool {
     let mut words = one.0.as_chunks().0.iter().zip(other.0.as_chunks().0);
     let differ =
         words.find(|(one, other)| u64::from_le_bytes(**one) != u64::from_le_bytes(**other));

@@ -36,8 +36,8 @@ pub struct Accounts {
     stated: [Amount; 2],
     replayed: [Amount; 2],
     /// The same for the pots. Books that an earlier release printed state none.
-    stated_pots: Option<[[Amount; 2]; 2]>,
-    replayed_pots: [[Amount; 2]; 2],
+    stated_pots: Option<[[Amount; 3]; 2]>,
+    replayed_pots: [[Amount; 3]; 2],
     /// As of the last block that was followed.
     pots: Pots,
     /// The rows that no block has been checked against yet, each with its line and amount.
@@ -75,6 +75,8 @@ pub struct Span {
 
 /// How many of the [`HEADINGS`] the books had before there were pots.
 const COLUMNS_WITHOUT_POTS: usize = 13;
+/// How many columns the totals had before they kept dividends and lists apart.
+const TOTALS_OF_RULES_5: usize = 6;
 
 fn cell<'a>(row: &'a [String], heading: &str) -> &'a str {
     let at = HEADINGS.iter().position(|it| *it == heading).expect("it is a heading");
@@ -174,7 +176,13 @@ impl Accounts {
         }
         let (fund, height) = (cell(opening, "counterparty").parse().ok()?, height(closing)?);
         let period = Period { from: time(opening)?, to: time(closing)? };
-        let pots_of = |row| Some([coins(cell(row, "tax"))?, coins(cell(row, "equity"))?]);
+        let pots_of = |row| {
+            Some([
+                coins(cell(row, "tax"))?,
+                coins(cell(row, "equity"))?,
+                coins(cell(row, "bank_pots"))?,
+            ])
+        };
         let stated_pots =
             if has_pots { Some([pots_of(opening)?, pots_of(closing)?]) } else { None };
         let has_plain_edges = [opening, closing].into_iter().enumerate().all(|(at, row)| {
@@ -248,7 +256,7 @@ impl Accounts {
         if calls.any(|call| call.contract == self.fund) {
             self.pots = view(after, self.fund, "pots", &()).unwrap_or_default();
         }
-        let pots = [self.pots.tax, self.pots.equity];
+        let pots = self.pots.by_kind();
         if after.height() == self.height {
             self.payments = self.totals.as_ref().and_then(|_| self.payments_in(after));
             let last_second = Period { from: self.period.to, ..self.period }.range();
@@ -463,11 +471,15 @@ impl Accounts {
             return found
                 .add(Check::Books, "the members' totals cannot be worked out from the replay");
         };
-        let as_text = |row: [Cell; 6]| Vec::from(row.map(|cell| cell.to_text(self.decimals)));
-        let mut right = [totals::HEADINGS.map(String::from).into()]
+        let mut printed = printed_rows(printed).peekable();
+        let is_old = printed.peek().is_some_and(|header| header.len() == TOTALS_OF_RULES_5);
+        let columns = if is_old { TOTALS_OF_RULES_5 } else { totals::HEADINGS.len() };
+        let as_text = |row: [Cell; 10]| {
+            Vec::from_iter(row[..columns].iter().map(|it| it.to_text(self.decimals)))
+        };
+        let mut right = [totals::HEADINGS.map(String::from)[..columns].to_vec()]
             .into_iter()
             .chain(totals.rows().map(as_text));
-        let mut printed = printed_rows(printed);
         let mut pairs = std::iter::from_fn(|| {
             Some((printed.next(), right.next())).filter(|it| *it != (None, None))
         });

@@ -25,7 +25,7 @@ const VIEW_UNITS: Units = Units(10_000_000);
 pub struct Dividend {
     /// The treasury's address.
     pub treasury: Address,
-    /// Whether it is a `dividend` or a `list`.
+    /// Whether it is a `dividend`, a `list`, or the `returns` of a bank.
     pub kind: &'static str,
     /// Its name.
     pub id: String,
@@ -33,8 +33,10 @@ pub struct Dividend {
     pub height: Height,
     /// What the members shared.
     pub amount: Amount,
-    /// What they got. The rest stayed in the treasury.
+    /// What they got in coins. The rest stayed in the treasury.
     pub paid: Amount,
+    /// What was left to their banks, in a pot.
+    pub by_bank: Amount,
     /// How many they were.
     pub members: u64,
     /// Whether every one of them got their part, and no more.
@@ -97,7 +99,10 @@ impl Dividends {
                 PaymentKind::Grant | PaymentKind::Returns { .. } => {
                     untraced = untraced.saturating_add(payment.paid.0)
                 }
-                PaymentKind::Dividend | PaymentKind::DividendWith(_) | PaymentKind::List(_) => {
+                PaymentKind::Dividend
+                | PaymentKind::DividendWith(_)
+                | PaymentKind::List(_)
+                | PaymentKind::Banked(_) => {
                     let known = owed.len();
                     let adds_up = add_parts(after, *fund, payment, &mut owed).is_some();
                     owed.truncate(if adds_up { owed.len() } else { known });
@@ -164,10 +169,12 @@ impl Dividends {
                     Check::Dividend,
                     format_args!("the rows of {id:?} are not what {treasury} paid"),
                 );
-        let (kind, members) = match payment.order.kind {
-            PaymentKind::List(list) => ("list", list.rows),
-            _ => ("dividend", payment.members),
+        let kind = match payment.order.kind {
+            kind if kind.origin().is_some() => "returns",
+            kind if kind.is_dividend() => "dividend",
+            _ => "list",
         };
+        let members = payment.order.kind.list().map_or(payment.members, |list| list.rows);
         let (height, paid) = (after.height(), payment.paid);
         self.list.push(Dividend {
             treasury,
@@ -176,6 +183,7 @@ impl Dividends {
             height,
             amount,
             paid,
+            by_bank: payment.by_bank(),
             members,
             each_paid_once,
         });
@@ -261,6 +269,7 @@ fn add_parts(
     let Payment { order, total_shares, .. } = payment;
     // The sum of a dividend's shares, or of a list's amounts.
     let (known, mut weight, mut from) = (parts.len(), 0, None);
+    let mut by_bank = (0, Amount::ZERO);
     loop {
         let page: Page<Row> = view(state, fund, "rows", &(&order.id, from, None::<u32>))?;
         for row in page.items {
@@ -275,17 +284,22 @@ fn add_parts(
                     row.amount
                 }
             };
-            parts.push((row.member.address, part));
+            match order.kind.bank().filter(|_| row.is_by_bank()) {
+                Some(_) => by_bank = (by_bank.0 + 1, by_bank.1.checked_add(part)?),
+                None => parts.push((row.member.address, part)),
+            }
         }
         from = page.next;
         if from.is_none() {
             let parts = &parts[known..];
             let paid: Amount = parts.iter().map(|&(_, part)| part).sum();
-            let recorded = match order.kind {
-                PaymentKind::List(list) => (list.rows, order.amount.0, payment.paid),
-                _ => (payment.members, *total_shares, payment.paid),
+            let recorded = match order.kind.list() {
+                Some(list) => (list.rows, order.amount.0, payment.paid),
+                None => (payment.members, *total_shares, payment.paid),
             };
-            return ((parts.len() as u64, weight, paid) == recorded).then_some(());
+            let stated = order.kind.bank().unwrap_or_default();
+            (by_bank == (stated.rows, stated.total)).then_some(())?;
+            return ((parts.len() as u64 + by_bank.0, weight, paid) == recorded).then_some(());
         }
     }
 }

@@ -66,7 +66,8 @@ impl Rows {
         let mut listed = Listed::default();
         for (line, (number, paid)) in (0..).zip(lines(plan, population.len())) {
             let (amount, [withheld, retained]) = (Amount(paid.into()), [Amount::ZERO; 2]);
-            let row = ListRow { address: NOBODY, amount, withheld, retained, note: &[] };
+            let row =
+                ListRow { address: NOBODY, amount, withheld, retained, note: &[], by_bank: false };
             listed.push(line, &population::id(number), row);
         }
         Self { listed, pays: amounts(plan, population) }

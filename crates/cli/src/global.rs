@@ -37,6 +37,9 @@ pub(crate) struct Global {
     /// Whether a treasury's command speaks of units, tips and blocks too.
     #[arg(skip)]
     pub(crate) is_verbose: OnceLock<bool>,
+    /// The folder that a treasury's command was given for the records of bank payouts.
+    #[arg(skip)]
+    pub(crate) bank_records: OnceLock<PathBuf>,
     /// The notes of the payment whose outcome the command is about to print.
     #[arg(skip)]
     notes: Mutex<Vec<Note>>,

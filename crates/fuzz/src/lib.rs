@@ -25,7 +25,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 21] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
     Target { name: "pass", seeds: passes::passes, check: passes::check },
     Target { name: "card", seeds: restarts::cards, check: restarts::check_card },
@@ -42,6 +42,8 @@ pub const TARGETS: [Target; 19] = [
     Target { name: "file", seeds: storage::files, check: storage::check_file },
     Target { name: "log", seeds: storage::logs, check: storage::check_log },
     Target { name: "chunks", seeds: storage::chunks, check: storage::check_chunks },
+    Target { name: "bank_lists", seeds: sheets::bank_lists, check: sheets::check_bank_lists },
+    Target { name: "bank_records", seeds: sheets::bank_records, check: sheets::check_bank_records },
     Target { name: "pairs", seeds: sheets::pairs, check: sheets::check_pairs },
     Target { name: "parcel", seeds: backup::parcels, check: backup::check_parcel },
     Target { name: "bundle", seeds: backup::bundles, check: backup::check_bundle },

@@ -234,6 +234,7 @@ pub(crate) const FUND: Methods = Methods {
     ],
     denied: &[
         "approve", "approve_on", "assign_cash_out", "bank_run", "basis", "begin_list",
+        "bank_rows", "numbers", "pot", "returned", "sealed",
         "cash_out_owners", "cash_outs", "close_bank_run", "discard_list", "dividends", "dry_run",
         "fate", "init", "is_cancelled", "load_list", "note_returns", "order_of", "particulars",
         "payees", "payment", "payment_of", "payments", "pots", "proposals", "propose", "propose_on",

@@ -8,6 +8,7 @@
 
 mod approval;
 mod ballot;
+mod banked;
 mod batch;
 mod cash_out;
 mod election;
@@ -31,6 +32,7 @@ pub use ballot::{
     Ballot, BallotAction, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES,
     MAX_REPLACED, NO_UNPAID_RECOVERY, Question, Standing, Tally,
 };
+pub use banked::{BankPart, Banked, Due, Origin};
 pub use batch::{Batch, Excerpt, MAX_BATCH_CHANGES, Piece, ShareTransfer};
 pub use cash_out::{
     BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, HAS_NO_OWNER, MAX_RETURNS, Stamp,

@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | 1 | in the low five bits, how many bytes of the address are those of the row before. The others say which of the last three fields follow |
 //! | up to 32 | the rest of the address |
-//! | 1 and up to 16 | the length of the amount, and the amount in little-endian order |
+//! | 1 and up to 16 | the length of the amount, whose top bit says that the bank pays the row, and the amount in little-endian order |
 //! | the same, twice | what is withheld, and what is retained |
 //! | 1 and up to [`MAX_NOTE_BYTES`] | the length of the note, and the note |
 
@@ -26,6 +26,7 @@ const SHARED_BYTES: u8 = 0x1f;
 const HAS_WITHHELD: u8 = 0x20;
 const HAS_RETAINED: u8 = 0x40;
 const HAS_NOTE: u8 = 0x80;
+const BY_BANK: u8 = 0x80;
 
 /// What the officers approve of a list, beside its total. The fund checks each figure against the rows.
 #[data]
@@ -102,6 +103,8 @@ pub struct ListRow<'a> {
     pub retained: Amount,
     /// A note, in UTF-8.
     pub note: &'a [u8],
+    /// Whether the bank pays it, which only a [`Banked`](crate::Banked) payout allows.
+    pub by_bank: bool,
 }
 
 impl ListRow<'_> {
@@ -117,6 +120,7 @@ impl ListRow<'_> {
         let (shared, first) = (same.count().min(SHARED_BYTES.into()), chunk.len());
         chunk.push(shared as u8);
         chunk.extend(&self.address.0[shared..]);
+        let amount_at = chunk.len();
         let amounts = [self.amount, self.withheld, self.retained].map(|it| it.0.to_le_bytes());
         let [amount, withheld, retained] = amounts.each_ref().map(|bytes| {
             &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
@@ -130,6 +134,7 @@ impl ListRow<'_> {
                 chunk.extend(field);
             }
         }
+        chunk[amount_at] |= if self.by_bank { BY_BANK } else { 0 };
     }
 }
 
@@ -161,14 +166,15 @@ impl<'a> Iterator for ListRows<'a> {
         let own = rest.split_off(..address.0.len() - shared)?;
         (own[0] > address.0[shared]).then_some(())?;
         address.0[shared..].copy_from_slice(own);
-        let amount = take_amount(&mut rest)?;
+        let len = *rest.split_off_first()?;
+        let amount = amount_of(rest.split_off(..usize::from(len & !BY_BANK))?)?;
         let mut optional =
             |flag| if first & flag == 0 { Some(Amount::ZERO) } else { take_amount(&mut rest) };
         let (withheld, retained) = (optional(HAS_WITHHELD)?, optional(HAS_RETAINED)?);
         let note = if first & HAS_NOTE == 0 { &[] } else { take_field(&mut rest)? };
         (note.len() <= MAX_NOTE_BYTES).then_some(())?;
         (self.rest, self.before) = (rest, address);
-        Some(ListRow { address, amount, withheld, retained, note })
+        Some(ListRow { address, amount, withheld, retained, note, by_bank: len & BY_BANK != 0 })
     }
 }
 
@@ -180,7 +186,12 @@ fn take_field<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
 
 #[inline]
 fn take_amount(rest: &mut &[u8]) -> Option<Amount> {
-    let (field, mut bytes) = (take_field(rest)?, [0; 16]);
+    amount_of(take_field(rest)?)
+}
+
+#[inline]
+fn amount_of(field: &[u8]) -> Option<Amount> {
+    let mut bytes = [0; 16];
     bytes.get_mut(..field.len())?.copy_from_slice(field);
     Some(Amount(u128::from_le_bytes(bytes)))
 }

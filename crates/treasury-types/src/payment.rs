@@ -2,7 +2,7 @@
 
 use marrowgate_sdk::prelude::*;
 
-use crate::{Digest, List, Member, Pot, RecordDate, Terms};
+use crate::{BankPart, Banked, Digest, Due, List, Member, NOBODY, Origin, Pot, RecordDate, Terms};
 
 /// Who is paid, and what an order's amount means.
 #[data]
@@ -45,6 +45,8 @@ pub enum PaymentKind {
         /// The pot.
         from: Pot,
     },
+    /// A dividend or a list of which a bank pays a part, or the rows that it has returned of one.
+    Banked(Banked),
 }
 
 impl PaymentKind {
@@ -57,14 +59,54 @@ impl PaymentKind {
     pub fn terms(self) -> Option<Terms> {
         match self {
             Self::Dividend => Some(Terms::PLAIN),
-            Self::DividendWith(terms) => Some(terms),
+            Self::DividendWith(terms) | Self::Banked(Banked { due: Due::Shares(terms), .. }) => {
+                Some(terms)
+            }
             _ => None,
         }
     }
 
+    /// What must be uploaded before it can be proposed.
+    pub fn upload(self) -> Option<List> {
+        match self {
+            Self::List(list) | Self::Banked(Banked { list, .. }) => Some(list),
+            _ => None,
+        }
+    }
+
+    /// The same, if those are the rows that it pays.
+    pub fn list(self) -> Option<List> {
+        self.upload().filter(|_| self.terms().is_none())
+    }
+
+    /// The bank's part, if it has one.
+    pub fn bank(self) -> Option<BankPart> {
+        match self {
+            Self::Banked(Banked { bank, .. }) if bank.rows > 0 => Some(bank),
+            _ => None,
+        }
+    }
+
+    /// The payout whose returned rows it pays. Those are no further income.
+    pub fn origin(self) -> Option<Origin> {
+        match self {
+            Self::Banked(Banked { due: Due::Returned(origin), .. }) => Some(origin),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a dividend, even one that was put back as a list.
+    pub fn is_dividend(self) -> bool {
+        self.terms().is_some()
+            || matches!(self, Self::Banked(Banked { due: Due::ListedDividend, .. }))
+    }
+
     /// Whether it pays the members of a record date.
     pub fn pays_members(self) -> bool {
-        matches!(self, Self::Dividend | Self::DividendWith(_) | Self::Grant | Self::List(_))
+        matches!(
+            self,
+            Self::Dividend | Self::DividendWith(_) | Self::Grant | Self::List(_) | Self::Banked(_)
+        )
     }
 
     /// The one address that it pays, if it is a withdrawal.
@@ -103,11 +145,11 @@ pub struct Order {
 impl Order {
     /// Its amount, less what a list holds back.
     pub fn net(&self) -> Amount {
-        match self.kind {
-            PaymentKind::List(list) => Amount(
+        match self.kind.list() {
+            Some(list) => Amount(
                 self.amount.0.saturating_sub(list.withheld.0).saturating_sub(list.retained.0),
             ),
-            _ => self.amount,
+            None => self.amount,
         }
     }
 
@@ -116,7 +158,7 @@ impl Order {
         Amount(match self.kind {
             PaymentKind::Grant => self.amount.0.saturating_mul(members.into()),
             PaymentKind::Draw { .. } | PaymentKind::Release { .. } => 0,
-            _ => self.amount.0,
+            kind => self.amount.0.saturating_sub(kind.origin().map_or(0, |it| it.from_pot.0)),
         })
     }
 }
@@ -149,7 +191,7 @@ pub struct FundAction {
 pub struct Payment {
     /// The order.
     pub order: Order,
-    /// What left the fund. Of a dividend's amount, the rest stayed.
+    /// What left the fund. Of a dividend's amount, the rest stayed, as does the bank's part.
     pub paid: Amount,
     /// How many members the register had on the record date.
     pub members: u64,
@@ -159,6 +201,18 @@ pub struct Payment {
     pub height: u64,
     /// That block's time, in milliseconds since 1970.
     pub time_ms: u64,
+}
+
+impl Payment {
+    /// What it left to the bank.
+    pub fn by_bank(&self) -> Amount {
+        self.order.kind.bank().unwrap_or_default().total
+    }
+
+    /// What its recipients get, in coins and from the bank.
+    pub fn received(&self) -> Amount {
+        Amount(self.paid.0.saturating_add(self.by_bank().0))
+    }
 }
 
 /// What the fund records of a payment beside the [`Payment`]. Earlier releases recorded none of it.
@@ -177,7 +231,8 @@ pub struct Particulars {
 /// One member's part of a dividend or a list.
 #[data]
 pub struct Row {
-    /// Their id and shares on the record date, and the address that is paid. A leaver has no shares.
+    /// Their id and shares on the record date, and the address that is paid, which is [`NOBODY`] if the bank
+    /// pays. A leaver has no shares.
     pub member: Member,
     /// What they get, after what is withheld and retained.
     pub amount: Amount,
@@ -196,6 +251,11 @@ impl Row {
     pub fn plain(number: u64, member: Member, amount: Amount) -> Self {
         let (withheld, retained, note) = (Amount::ZERO, Amount::ZERO, String::new());
         Self { member, amount, withheld, retained, note, number }
+    }
+
+    /// Whether the bank pays it.
+    pub fn is_by_bank(&self) -> bool {
+        self.member.address == NOBODY
     }
 
     /// Their part before anything is withheld or retained.

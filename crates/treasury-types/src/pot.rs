@@ -2,8 +2,9 @@
 
 use marrowgate_sdk::prelude::*;
 
-/// Only an order that names a pot takes coins out of it. The fund stores each under its hash, so a
-/// further kind, or one with a name, needs no conversion.
+use crate::Digest;
+
+/// Only an order that names a pot takes coins out of it.
 #[data]
 #[derive(Copy)]
 pub enum Pot {
@@ -11,6 +12,8 @@ pub enum Pot {
     Tax,
     /// What lists have retained.
     Equity,
+    /// What the payout with this seal has left to the bank.
+    Bank(Digest),
 }
 
 impl Pot {
@@ -22,6 +25,7 @@ impl Pot {
         match self {
             Self::Tax => "tax",
             Self::Equity => "equity",
+            Self::Bank(_) => "bank",
         }
     }
 }
@@ -38,4 +42,15 @@ pub struct Pots {
     pub equity: Amount,
     /// The block in which the first payment began that filled one. Earlier releases filled none.
     pub since_height: Option<u64>,
+}
+
+impl Pots {
+    /// What the pots for tax and equity hold, and those of all bank payouts together.
+    pub fn by_kind(&self) -> [Amount; 3] {
+        [
+            self.tax,
+            self.equity,
+            Amount(self.total.0.saturating_sub(self.tax.0).saturating_sub(self.equity.0)),
+        ]
+    }
 }

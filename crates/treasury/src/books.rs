@@ -16,7 +16,7 @@ use crate::batch::NAMES_PER_VIEW;
 use crate::{CASH_OUT_MEMO, Error, Excerpt, Particulars, Payment, PaymentKind, Pot, Pots, Reader};
 
 /// The columns, as [`Line::cells`] fills them.
-pub const HEADINGS: [&str; 15] = [
+pub const HEADINGS: [&str; 17] = [
     "time",
     "kind",
     "name",
@@ -32,6 +32,8 @@ pub const HEADINGS: [&str; 15] = [
     "height",
     "tax",
     "equity",
+    "by_bank",
+    "bank_pots",
 ];
 /// The kind of the first line, whose counterparty is the treasury itself.
 pub const OPENING: &str = "opening";
@@ -50,14 +52,23 @@ pub struct Booked {
 }
 
 impl Booked {
-    /// How it has changed each of [`Pot::FIXED`], in a fund that has these `pots`.
-    pub fn pot_changes(&self, pots: &Pots) -> [Change; 2] {
+    /// How it has changed the pots of [each kind](Pots::by_kind), in a fund that has these `pots`.
+    pub fn pot_changes(&self, pots: &Pots) -> [Change; 3] {
         let Payment { order, height, .. } = &self.payment;
         let is_potted = pots.since_height.is_some_and(|since| since <= *height);
         let particulars = self.particulars.as_ref().filter(|_| is_potted);
-        Pot::FIXED.map(|pot| match (order.kind, pot) {
-            (kind, _) if kind.source() == Some(pot) => Change::Out(order.amount),
-            (PaymentKind::Earmark { into }, _) if into == pot => Change::In(order.amount),
+        let (filled, taken) =
+            (self.payment.by_bank(), order.kind.origin().map_or(Amount::ZERO, |it| it.from_pot));
+        [Pot::Tax, Pot::Equity, Pot::Bank([0; 32])].map(|pot| match (order.kind, pot) {
+            (kind, _) if kind.source().map(Pot::name) == Some(pot.name()) => {
+                Change::Out(order.amount)
+            }
+            (PaymentKind::Earmark { into }, _) if into.name() == pot.name() => {
+                Change::In(order.amount)
+            }
+            (_, Pot::Bank(_)) => {
+                filled.checked_sub(taken).map_or_else(|| Change::Out(taken - filled), Change::In)
+            }
             (_, Pot::Tax) => Change::In(particulars.map_or(Amount::ZERO, |it| it.withheld)),
             (_, Pot::Equity) => Change::In(particulars.map_or(Amount::ZERO, |it| it.retained)),
         })
@@ -101,8 +112,8 @@ pub struct Line {
     pub booked: Option<Booked>,
     /// What the treasury held after it.
     pub balance: Amount,
-    /// How it changed each of [`Pot::FIXED`].
-    pub pots: [Change; 2],
+    /// How it changed the pots of each kind.
+    pub pots: [Change; 3],
     /// The officers who approved it, if it is a take-back of which the chain keeps them.
     pub taken_back_by: Vec<Address>,
 }
@@ -114,7 +125,7 @@ impl Line {
             entry,
             booked: None,
             balance,
-            pots: [Change::In(Amount::ZERO); 2],
+            pots: [Change::In(Amount::ZERO); 3],
             taken_back_by: Vec::new(),
         }
     }
@@ -151,7 +162,7 @@ impl Line {
     }
 
     /// A cell for each of [`HEADINGS`].
-    pub fn cells(&self) -> [Cell; 15] {
+    pub fn cells(&self) -> [Cell; 17] {
         let Self {
             entry: AccountEntry { height, time, transaction, reason, amount, counterparty, memo },
             booked,
@@ -175,9 +186,10 @@ impl Line {
                 ("withdrawal", Some(to))
             }
             Some(PaymentKind::Earmark { .. } | PaymentKind::Release { .. }) => ("pot", None),
-            Some(PaymentKind::Dividend | PaymentKind::DividendWith(_)) => ("dividend", None),
             Some(PaymentKind::Grant) => ("grant", None),
-            Some(PaymentKind::List(_)) => ("list", None),
+            Some(kind) if kind.origin().is_some() => ("returns", None),
+            Some(kind) if kind.is_dividend() => ("dividend", None),
+            Some(_) => ("list", None),
         };
         let listed = |all: &[Address]| Vec::from_iter(all.iter().map(Address::to_string)).join(" ");
         let approvers = match (particulars, payment) {
@@ -202,6 +214,8 @@ impl Line {
             Cell::of(Some(height)),
             Cell::Money(pots[0]),
             Cell::Money(pots[1]),
+            Cell::sum(payment.map_or(Amount::ZERO, Payment::by_bank)),
+            Cell::Money(pots[2]),
         ]
     }
 }
@@ -246,8 +260,8 @@ pub struct Books {
     pub height: Height,
     /// What the treasury held at the start of the period.
     pub opening: Amount,
-    /// What each of [`Pot::FIXED`] held at the start of the period, and at its end.
-    pub pots: [[Amount; 2]; 2],
+    /// What the pots of each kind held at the start of the period, and at its end.
+    pub pots: [[Amount; 3]; 2],
     /// The changes, in order.
     pub lines: Vec<Line>,
 }
@@ -350,7 +364,7 @@ impl Books {
         &mut self,
         reader: &Reader,
         height: Height,
-        changes: [Change; 2],
+        changes: [Change; 3],
     ) -> Result<(), Error> {
         if height > self.height || changes.iter().all(|it| it.size() == Amount::ZERO) {
             return Ok(());
@@ -371,20 +385,21 @@ impl Books {
     }
 
     /// Every row: the opening balance, each line, and the closing balance.
-    pub fn rows(&self) -> impl Iterator<Item = [Cell; 15]> {
+    pub fn rows(&self) -> impl Iterator<Item = [Cell; 17]> {
         let edge = |kind: &str,
                     time: Option<Timestamp>,
                     balance,
-                    [tax, equity]: [Amount; 2],
+                    [tax, equity, bank]: [Amount; 3],
                     height: Option<Height>| {
             HEADINGS.map(|heading| match heading {
                 "time" => Cell::of(time.map(in_words)),
                 "kind" => Cell::of(Some(kind)),
                 "name" => Cell::of(Some(format!("{kind} balance"))),
-                "amount" | "withheld" | "retained" => Cell::sum(Amount::ZERO),
+                "amount" | "withheld" | "retained" | "by_bank" => Cell::sum(Amount::ZERO),
                 "balance" => Cell::sum(balance),
                 "tax" => Cell::sum(tax),
                 "equity" => Cell::sum(equity),
+                "bank_pots" => Cell::sum(bank),
                 "counterparty" => Cell::of(Some(self.fund)),
                 _ => Cell::of(height.filter(|_| heading == "height")),
             })

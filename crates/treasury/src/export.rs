@@ -9,9 +9,14 @@ use std::io::{self, Write};
 use marrowgate_types::{Address, Amount};
 
 use crate::table::escape;
-use crate::{Error, Order, PaymentKind, Portion, Row, Terms, share_of};
+use crate::{Error, NOBODY, Order, PaymentKind, Portion, Row, Terms, share_of};
 
 const HEADINGS: [&str; 4] = ["member", "address", "shares", "amount"];
+
+/// What an export's column of addresses has for a row: its address, or `bank`.
+pub fn paid_to(address: Address) -> String {
+    if address == NOBODY { "bank".into() } else { address.to_string() }
+}
 
 /// A dividend, past or planned, in which every row has been worked out again from the shares.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -138,8 +143,9 @@ impl Dividend {
         {
             write!(
                 out,
-                "{},{address},{shares},{}",
+                "{},{},{shares},{}",
                 escape(id),
+                paid_to(address),
                 (paid + withheld).to_coins(decimals)
             )?;
             if withholds {

@@ -8,6 +8,7 @@
 mod accounts;
 mod ahead;
 mod attempt;
+pub mod bank;
 mod basis;
 mod batch;
 pub mod books;
@@ -58,7 +59,7 @@ pub use cash_outs::{
     Request, Traced, currency_decimals, is_put_back, put_back_seal, returns_order, run_of, seal_of,
 };
 pub use error::Error;
-pub use export::{Dividend, DividendRow};
+pub use export::{Dividend, DividendRow, paid_to};
 pub use founding::FirstImport;
 pub use import::{
     RestOfFirst, Sender, create, deploy, found_for, import, load_first, load_import, plan_import,
@@ -68,15 +69,16 @@ pub use invitees::Invitees;
 pub use list::{ListPlan, Listed, SharedIds};
 pub use marrowgate_treasury_types::{
     BEYOND_REGISTRAR, BadName, Ballot, BallotAction, BallotDetails, BallotResult, BallotRules,
-    BankRun, Basis, Batch, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, Cause, Change,
-    Chunk, Count, Decision, Digest, Excerpt, Fate, Former, FundAction, HAS_NO_OWNER, Identity,
-    Import, LEAVER_LOST_KEY, LastVote, List, ListChunk, ListRow, LoadedChunk, MAX_AMENDMENTS,
-    MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES, MAX_RETURNS, MAX_SEATS,
-    Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Particulars, Payee, Payment,
-    PaymentKind, Piece, Portion, Post, Pot, Pots, Proposal, ProposalId, Prospect, Question, Quorum,
-    Quota, RecordDate, Recovery, RegisterAction, Role, Row, ShareTransfer, Slate, Stamp, Standing,
-    Stated, StatementLine, Summary, Tally, Terms, Upload, Who, check_label, check_name,
-    check_new_name, check_title, likeness, share_of, skeleton, spaced_skeleton,
+    BankPart, BankRun, Banked, Basis, Batch, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms,
+    Cause, Change, Chunk, Count, Decision, Digest, Due, Excerpt, Fate, Former, FundAction,
+    HAS_NO_OWNER, Identity, Import, LEAVER_LOST_KEY, LastVote, List, ListChunk, ListRow,
+    LoadedChunk, MAX_AMENDMENTS, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES,
+    MAX_RETURNS, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Origin, Page,
+    Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post, Pot, Pots, Proposal,
+    ProposalId, Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction, Role, Row,
+    ShareTransfer, Slate, Stamp, Standing, Stated, StatementLine, Summary, Tally, Terms, Upload,
+    Who, check_label, check_name, check_new_name, check_title, likeness, share_of, skeleton,
+    spaced_skeleton,
 };
 pub use new_accounts::NewAccounts;
 pub use pairing::RowChanges;

@@ -82,6 +82,11 @@ impl Listed {
         [self.sums[1], self.sums[2]]
     }
 
+    /// The hash of its rows.
+    pub(crate) fn digest(&self) -> Hash {
+        Hash::of(&self.bytes)
+    }
+
     /// Their ids, in the file's order.
     pub fn ids(&self) -> impl Iterator<Item = &str> {
         self.starts.iter().map(|&start| self.id(start))
@@ -243,6 +248,43 @@ impl<'a> ListPlan<'a> {
             progress(placing.placed as u64, listed.rows());
         }
         Ok(placing.finish(id, first_revision.unwrap_or(0), &Cut::read(reader, upload).await?)?)
+    }
+
+    /// The plan of rows that each [state](Listed::state) the address at which they are paid.
+    pub(crate) fn addressed(
+        id: &str,
+        listed: &'a Listed,
+        revision: u64,
+        first_run: Units,
+    ) -> Result<Self, SheetErrors> {
+        let (rows, bad_rows) = (listed.stated.clone(), BadRows::default());
+        Placing { listed, placed: rows.len(), rows, bad_rows }.finish(
+            id,
+            revision,
+            &Cut::Fitted(first_run),
+        )
+    }
+
+    /// The same rows, uploaded for another kind of order.
+    pub(crate) fn for_order(self, order: Order) -> Self {
+        Self { order, ..self }
+    }
+
+    /// What an order says of its rows.
+    pub(crate) fn list(&self) -> List {
+        self.order.kind.upload().expect("a plan's order has an upload")
+    }
+
+    /// The position in the file, the id and the rest of the row that is `at` this place among the addresses.
+    pub(crate) fn row(&self, at: usize) -> (usize, &'a str, ListRow<'a>) {
+        let (address, position) = self.rows.get(at);
+        let start = self.listed.starts[position];
+        (position, self.listed.id(start), ListRow { address, ..self.listed.row(start) })
+    }
+
+    /// Its rows in the order of their addresses.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (usize, &'a str, ListRow<'a>)> {
+        (0..self.rows.len()).map(|at| self.row(at))
     }
 
     /// What the officers approve.

@@ -1,8 +1,9 @@
-//! Writes a bank run as an ISO 20022 credit transfer initiation, pain.001.
+//! Writes payments as an ISO 20022 credit transfer initiation, pain.001.
 //!
-//! Every identifier in a file follows from the run. So a run that is written again has the same ones,
+//! Every identifier in a file follows from its run or its record. So a file that is written again has the same ones,
 //! by which a bank can tell that it is a duplicate.
 
+mod run;
 mod scheme;
 mod written;
 
@@ -14,8 +15,8 @@ use marrowgate_types::Amount;
 use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
 
+pub use self::run::BankFile;
 pub use self::written::Written;
-use crate::{BankRun, CashOut, Treasury};
 
 /// The most characters that SEPA allows in a name.
 const MAX_NAME_CHARS: usize = 70;
@@ -119,36 +120,41 @@ pub enum Unfit {
     QrIban(String),
 }
 
-/// All that goes into a file.
+/// One payment.
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Transfer<'a> {
+    pub reference: String,
+    pub amount: Amount,
+    pub to: &'a BankAccount,
+}
+
+/// All that goes into a file beside its payments.
 #[allow(missing_docs, reason = "the types say it")]
-pub struct BankFile<'a> {
+pub struct Message<'a> {
     pub version: Version,
-    pub treasury: Treasury,
-    pub run: &'a BankRun,
-    /// What tells the run from the treasury's others in the file's message id, in up to 20 characters.
-    pub key: String,
+    /// What tells it from every other, in up to 33 characters.
+    pub id: String,
+    /// When it was made.
+    pub time_ms: u64,
     /// Whether SEPA's payments and any others share a batch, as they did in the files of 0.4.0.
     pub is_one_batch: bool,
     /// Whether names outside SEPA keep all their letters, as they did in the files of 0.5.0.
     pub keeps_letters: bool,
-    /// The day on which the bank should pay, as YYYY-MM-DD, if not that of the run.
+    /// The day on which the bank should pay, as YYYY-MM-DD, if not that on which it was made.
     pub day: Option<&'a str>,
     /// The cooperative's own account.
     pub payer: &'a BankAccount,
     /// Its street, postcode, town and country's code.
     pub address: Option<[&'a str; 4]>,
-    pub payments: &'a [(CashOut, BankAccount)],
+    pub currency: &'a str,
+    /// What a payee's statement shows before the reference.
+    pub purpose: &'a str,
     /// How many decimal places a coin has.
     pub decimals: u8,
 }
 
-impl BankFile<'_> {
-    /// The sum of the payments.
-    pub fn total(&self) -> Amount {
-        self.payments.iter().map(|(cash_out, _)| cash_out.amount).sum()
-    }
-
-    /// Fails if the file breaks a rule of its payments' scheme. Ask before its run is closed.
+impl Message<'_> {
+    /// Fails if what it says of the payer breaks a rule of the banks' schemes.
     pub fn check(&self) -> Result<(), Unfit> {
         let fits = |(part, (_, most)): (&&str, (_, usize))| {
             !part.trim().is_empty()
@@ -170,37 +176,37 @@ impl BankFile<'_> {
         if !own_texts.all(scheme::can_spell) {
             return Err(Unfit::Unspellable("--payer, or a part of its address,".into()));
         }
-        for payment @ (cash_out, to) in self.payments {
-            let reference = || self.treasury.bank_reference(cash_out.number);
-            let coins = cash_out.amount.to_coins(self.decimals);
-            let is_sepa = self.is_sepa(payment);
-            let most_digits = scheme::most_whole_digits(is_sepa, self.payer, to);
-            let needs_address = is_sepa && !(self.payer.is_in_eea() && to.is_in_eea());
-            if to.is_qr_iban() {
-                return Err(Unfit::QrIban(reference()));
-            } else if !scheme::can_spell(&to.name) {
-                return Err(Unfit::Unspellable(format!("the name for {}", reference())));
-            } else if needs_address && self.address.is_none() {
-                return Err(Unfit::NoAddress(reference()));
-            } else if coins.find('.').unwrap_or(coins.len()) > most_digits {
-                return Err(Unfit::TooLarge(reference()));
-            }
-        }
         Ok(())
     }
 
-    fn has_sepa(&self) -> bool {
-        self.payments.iter().any(|it| self.is_sepa(it))
+    /// The same for one payment.
+    pub fn check_transfer(
+        &self,
+        Transfer { reference, amount, to }: &Transfer<'_>,
+    ) -> Result<(), Unfit> {
+        let (coins, is_sepa) = (amount.to_coins(self.decimals), self.is_sepa(to));
+        let most_digits = scheme::most_whole_digits(is_sepa, self.payer, to);
+        let needs_address = is_sepa && !(self.payer.is_in_eea() && to.is_in_eea());
+        if to.is_qr_iban() {
+            Err(Unfit::QrIban(reference.clone()))
+        } else if !scheme::can_spell(&to.name) {
+            Err(Unfit::Unspellable(format!("the name for {reference}")))
+        } else if needs_address && self.address.is_none() {
+            Err(Unfit::NoAddress(reference.clone()))
+        } else if coins.find('.').unwrap_or(coins.len()) > most_digits {
+            Err(Unfit::TooLarge(reference.clone()))
+        } else {
+            Ok(())
+        }
     }
 
-    /// The name that the file gives the payee of `payment`.
-    pub fn written_name(&self, payment @ (_, to): &(CashOut, BankAccount)) -> String {
-        self.spelled(&to.name, MAX_NAME_CHARS, self.is_sepa(payment))
+    fn written_name(&self, to: &BankAccount) -> String {
+        self.spelled(&to.name, MAX_NAME_CHARS, self.is_sepa(to))
     }
 
-    /// The name that it gives the payer.
-    pub fn written_payer(&self) -> String {
-        self.spelled(&self.payer.name, MAX_NAME_CHARS, self.has_sepa())
+    fn written_payer(&self, transfers: &[Transfer<'_>]) -> String {
+        let has_sepa = transfers.iter().any(|it| self.is_sepa(it.to));
+        self.spelled(&self.payer.name, MAX_NAME_CHARS, has_sepa)
     }
 
     /// A name or a part of an address, for an element that takes at `most` so many characters.
@@ -212,38 +218,38 @@ impl BankFile<'_> {
         }
     }
 
-    fn is_sepa(&self, (cash_out, to): &(CashOut, BankAccount)) -> bool {
-        cash_out.currency == "EUR" && self.payer.is_in_sepa() && to.is_in_sepa()
+    fn is_sepa(&self, to: &BankAccount) -> bool {
+        self.currency == "EUR" && self.payer.is_in_sepa() && to.is_in_sepa()
     }
 
-    /// Writes the XML. A file has one currency, or its sums would mean nothing.
-    pub fn write(&self, out: impl Write) -> io::Result<()> {
-        if self.payments.windows(2).any(|pair| pair[0].0.currency != pair[1].0.currency) {
-            return Err(io::Error::other("this run has cash-outs in several currencies"));
-        }
+    /// Writes the XML.
+    pub fn write(&self, transfers: &[Transfer<'_>], out: impl Write) -> io::Result<()> {
         let mut xml = Writer::new_with_indent(out, b' ', 1);
         xml.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
         let version = if self.version == Version::Third { "03" } else { "09" };
         let namespace = format!("urn:iso:std:iso:20022:tech:xsd:pain.001.001.{version}");
         let document = xml.create_element("Document").with_attribute(("xmlns", &*namespace));
-        document.write_inner_content(|xml| group(xml, "CstmrCdtTrfInitn", |xml| self.body(xml)))?;
+        document.write_inner_content(|xml| {
+            group(xml, "CstmrCdtTrfInitn", |xml| self.body(xml, transfers))
+        })?;
         xml.get_mut().write_all(b"\n")
     }
 
-    fn body<W: Write>(&self, xml: &mut Writer<W>) -> io::Result<()> {
-        let id = self.treasury.bank_reference(format_args!("RUN-{}", self.key));
-        let closed = UNIX_EPOCH + Duration::from_millis(self.run.time_ms);
+    fn body<W: Write>(&self, xml: &mut Writer<W>, transfers: &[Transfer<'_>]) -> io::Result<()> {
+        let id = &self.id;
+        let closed = UNIX_EPOCH + Duration::from_millis(self.time_ms);
         let closed = humantime::format_rfc3339_seconds(closed).to_string();
-        let (count, total) = (self.payments.len().to_string(), self.money(self.total())?);
+        let (count, total) =
+            (transfers.len().to_string(), self.money(transfers.iter().map(|it| it.amount).sum())?);
         group(xml, "GrpHdr", |xml| {
-            text(xml, "MsgId", &id)?;
+            text(xml, "MsgId", id)?;
             text(xml, "CreDtTm", &closed)?;
             text(xml, "NbOfTxs", &count)?;
             text(xml, "CtrlSum", &total)?;
-            text(xml, "InitgPty/Nm", &self.written_payer())
+            text(xml, "InitgPty/Nm", &self.written_payer(transfers))
         })?;
         let (sepa, others): (Vec<_>, _) =
-            self.payments.iter().partition(|it| self.is_one_batch || self.is_sepa(it));
+            transfers.iter().partition(|it| self.is_one_batch || self.is_sepa(it.to));
         let batches = [sepa, others].into_iter().filter(|it| !it.is_empty());
         for (payments, id) in batches.zip([id.clone(), format!("{id}-2")]) {
             self.batch(xml, &id, self.day.unwrap_or(&closed[..10]), &payments)?;
@@ -257,16 +263,16 @@ impl BankFile<'_> {
         xml: &mut Writer<W>,
         id: &str,
         day: &str,
-        payments: &[&(CashOut, BankAccount)],
+        payments: &[&Transfer<'_>],
     ) -> io::Result<()> {
-        let total = self.money(payments.iter().map(|it| it.0.amount).sum())?;
+        let total = self.money(payments.iter().map(|it| it.amount).sum())?;
         let count = payments.len().to_string();
         group(xml, "PmtInf", |xml| {
             text(xml, "PmtInfId", id)?;
             text(xml, "PmtMtd", "TRF")?;
             text(xml, "NbOfTxs", &count)?;
             text(xml, "CtrlSum", &total)?;
-            let is_sepa = payments.iter().all(|it| self.is_sepa(it));
+            let is_sepa = payments.iter().all(|it| self.is_sepa(it.to));
             if is_sepa {
                 text(xml, "PmtTpInf/SvcLvl/Cd", "SEPA")?;
             }
@@ -293,20 +299,18 @@ impl BankFile<'_> {
     fn payment<W: Write>(
         &self,
         xml: &mut Writer<W>,
-        payment @ (cash_out, account): &(CashOut, BankAccount),
+        Transfer { reference, amount, to: account }: &Transfer<'_>,
     ) -> io::Result<()> {
-        let reference = self.treasury.reference_in(self.run, cash_out.number);
-        text(xml, "PmtId/EndToEndId", &reference)?;
+        text(xml, "PmtId/EndToEndId", reference)?;
         group(xml, "Amt", |xml| {
-            let amount =
-                xml.create_element("InstdAmt").with_attribute(("Ccy", &*cash_out.currency));
-            amount.write_text_content(BytesText::new(&self.money(cash_out.amount)?)).map(drop)
+            let element = xml.create_element("InstdAmt").with_attribute(("Ccy", self.currency));
+            element.write_text_content(BytesText::new(&self.money(*amount)?)).map(drop)
         })?;
         if let Some(bic) = &account.bic {
             self.agent(xml, "Cdtr", bic)?;
         }
-        self.party(xml, "Cdtr", account, None, self.is_sepa(payment))?;
-        text(xml, "RmtInf/Ustrd", &format!("Cash-out {reference}"))
+        self.party(xml, "Cdtr", account, None, self.is_sepa(account))?;
+        text(xml, "RmtInf/Ustrd", &format!("{} {reference}", self.purpose))
     }
 
     fn party<W: Write>(

@@ -110,6 +110,16 @@ impl Reader {
         }
     }
 
+    /// What one pot holds.
+    pub async fn pot(&self, pot: crate::Pot) -> Result<marrowgate_types::Amount> {
+        view(&self.client, self.treasury.fund, "pot", &pot).await
+    }
+
+    /// The payout by bank that has this seal.
+    pub async fn bank_payout(&self, seal: &Digest) -> Result<Option<Payment>> {
+        view(&self.client, self.treasury.fund, "sealed", seal).await
+    }
+
     /// The register as a whole.
     pub async fn summary(&self) -> Result<Summary> {
         view(&self.client, self.treasury.register, "summary", &()).await
@@ -435,7 +445,7 @@ impl Reader {
         let payment = payment.ok_or_else(|| Error::NoSuchDividend(id.into()))?;
         let dividend = self.dividend(&payment.order, true, payment.members).await?;
         let found = (dividend.paid, dividend.total_shares, dividend.rows().len() as u64);
-        let agrees = found == (payment.paid, payment.total_shares, payment.members);
+        let agrees = found == (payment.received(), payment.total_shares, payment.members);
         agrees.then_some(dividend).ok_or(Error::RowsDoNotAddUp)
     }
 

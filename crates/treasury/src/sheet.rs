@@ -17,6 +17,7 @@ mod members;
 mod own_total;
 pub mod pairs;
 mod records;
+pub mod returns;
 mod suspects;
 
 use std::io;

@@ -1,28 +1,44 @@
 //! What each member got from the dividends and lists of a period, as a tax slip needs it.
 //!
 //! Rows are joined by the member's number, so a new id or address does not split anyone. Numbers are given
-//! out from 1 without gaps, and index a plain list. A member takes 32 bytes and their id.
+//! out from 1 without gaps, and index a plain list. A member takes 48 bytes and their id.
 
 use std::collections::BTreeMap;
 
 use marrowgate_types::{Address, Amount, Timestamp};
 
 use crate::books::{Booked, Cell, Period};
-use crate::{Error, Row};
+use crate::{Error, PaymentKind, Row};
 
 /// The columns, as [`MemberTotals::rows`] fills them.
-pub const HEADINGS: [&str; 6] = ["member", "number", "amount", "withheld", "retained", "paid"];
+pub const HEADINGS: [&str; 10] = [
+    "member",
+    "number",
+    "amount",
+    "withheld",
+    "retained",
+    "paid",
+    "dividends",
+    "dividends_withheld",
+    "lists",
+    "lists_withheld",
+];
 
 /// The members of 0.1.0 have numbers from here up, which come from their ids.
 const FIRST_NUMBERS: u64 = 1 << 63;
 
 const PAGE_MEMBERS: usize = 1 << 12;
 
+/// Whether it is a dividend or a list. What a bank has returned was counted with its payout.
+pub fn is_income(kind: PaymentKind) -> bool {
+    kind.has_rows() && kind.origin().is_none()
+}
+
 /// The payments that count: the dividends and lists that began in `period`, oldest first.
 pub fn counted(mut payments: Vec<Booked>, period: Period) -> Vec<Booked> {
     let range = period.range();
     payments.retain(|it| {
-        it.payment.order.kind.has_rows() && range.contains(&Timestamp(it.payment.time_ms))
+        is_income(it.payment.order.kind) && range.contains(&Timestamp(it.payment.time_ms))
     });
     payments.sort_by_key(|it| it.payment.height);
     payments
@@ -31,17 +47,18 @@ pub fn counted(mut payments: Vec<Booked>, period: Period) -> Vec<Booked> {
 /// One member's sums.
 #[derive(Clone, Copy, Default)]
 struct Sums {
-    /// The low halves of what they were paid, and of what was withheld and retained.
-    money: [u64; 3],
+    /// The low halves of what they were paid, and of what was withheld and retained. Then of the
+    /// dividends' amounts, and of what those withheld.
+    money: [u64; 5],
     /// Where their latest id lies among the ids.
     id_start: u32,
     id_len: u8,
 }
 
 impl Sums {
-    fn whole(&self, high: Option<&[u64; 3]>) -> [Amount; 3] {
-        let high = high.unwrap_or(&[0; 3]);
-        [0, 1, 2].map(|at| Amount(u128::from(high[at]) << 64 | u128::from(self.money[at])))
+    fn whole(&self, high: Option<&[u64; 5]>) -> [Amount; 5] {
+        let high = high.unwrap_or(&[0; 5]);
+        std::array::from_fn(|at| Amount(u128::from(high[at]) << 64 | u128::from(self.money[at])))
     }
 }
 
@@ -51,7 +68,7 @@ pub struct MemberTotals {
     /// In pages of [`PAGE_MEMBERS`], so that it is never copied to grow.
     by_number: Vec<Vec<Sums>>,
     /// The high halves of the few sums that have one, by the member's number and line.
-    carries: BTreeMap<(u64, usize), [u64; 3]>,
+    carries: BTreeMap<(u64, usize), [u64; 5]>,
     /// The members of 0.1.0. That release could give one's id, and so their number, to another. So in
     /// what an earlier release paid, a row with another address begins a line of its own.
     of_first_release: BTreeMap<u64, Vec<(Sums, Option<Address>)>>,
@@ -82,12 +99,14 @@ impl MemberTotals {
         };
         let (key, start) = ((row.number, line), sums.id_start as usize);
         let mut money = sums.whole(self.carries.get(&key));
-        for (sum, part) in money.iter_mut().zip([row.amount, row.withheld, row.retained]) {
+        let parts = [row.amount, row.withheld, row.retained, row.gross(), row.withheld];
+        let counted = if booked.payment.order.kind.is_dividend() { 5 } else { 3 };
+        for (sum, part) in money.iter_mut().zip(parts).take(counted) {
             *sum = sum.checked_add(part).ok_or(Error::RowsDoNotAddUp)?;
         }
         sums.money = money.map(|sum| sum.0 as u64);
         let high = money.map(|sum| (sum.0 >> 64) as u64);
-        self.carries.extend((high != [0; 3]).then_some((key, high)));
+        self.carries.extend((high != [0; 5]).then_some((key, high)));
         if self.ids[start..start + sums.id_len as usize] != row.member.id {
             sums.id_start = self.ids.len().try_into().map_err(|_| Error::RowsDoNotAddUp)?;
             sums.id_len = row.member.id.len().try_into().map_err(|_| Error::RowsDoNotAddUp)?;
@@ -99,24 +118,30 @@ impl MemberTotals {
 
     /// Fails unless the rows since the last check add up to what `booked` paid.
     pub fn check(&mut self, booked: &Booked) -> Result<(), Error> {
-        (std::mem::take(&mut self.paid) == booked.payment.paid)
+        (std::mem::take(&mut self.paid) == booked.payment.received())
             .then_some(())
             .ok_or(Error::RowsDoNotAddUp)
     }
 
     /// A row for each member who had any amount, in the order of their numbers.
-    pub fn rows(&self) -> impl Iterator<Item = [Cell; 6]> {
+    pub fn rows(&self) -> impl Iterator<Item = [Cell; 10]> {
         let older = self.of_first_release.iter().flat_map(|(&number, lines)| {
             lines.iter().enumerate().map(move |(line, (sums, _))| ((number, line), sums))
         });
         let newer = (0..).map(|number| (number, 0)).zip(self.by_number.iter().flatten());
         newer.chain(older).filter_map(|(key, sums)| {
-            let [paid, withheld, retained] = sums.whole(self.carries.get(&key));
+            let [paid, withheld, retained, dividends, of_dividends] =
+                sums.whole(self.carries.get(&key));
             let amount = Some(paid + withheld + retained).filter(|it| it.0 > 0)?;
             let id = &self.ids[sums.id_start as usize..][..sums.id_len.into()];
-            let [amount, withheld, retained, paid] =
-                [amount, withheld, retained, paid].map(Cell::sum);
-            Some([Cell::of(Some(id)), Cell::of(Some(key.0)), amount, withheld, retained, paid])
+            let (lists, of_lists) = (amount.saturating_sub(dividends), withheld - of_dividends);
+            let money =
+                [amount, withheld, retained, paid, dividends, of_dividends, lists, of_lists];
+            Some(std::array::from_fn(|at| match at {
+                0 => Cell::of(Some(id)),
+                1 => Cell::of(Some(key.0)),
+                _ => Cell::sum(money[at - 2]),
+            }))
         })
     }
 }
@@ -124,7 +149,7 @@ impl MemberTotals {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Member, NOBODY, Order, Payment, PaymentKind};
+    use crate::{Member, NOBODY, Order, Payment};
 
     #[test]
     fn sums_are_exact_beyond_64_bits() {
@@ -137,7 +162,7 @@ mod tests {
             let member = Member { id: "m".into(), address: NOBODY, shares: 1 };
             totals.add(&booked, &Row::plain(number, member, amount)).unwrap();
         }
-        let paid = Vec::from_iter(totals.rows().map(|[.., paid]| paid));
+        let paid = Vec::from_iter(totals.rows().map(|[_, _, _, _, _, paid, ..]| paid));
         assert_eq!(paid, [1, 3, 2].map(|times| Cell::sum(Amount(times * amount.0))));
     }
 }

@@ -6,7 +6,9 @@
 
 use marrowgate_types::{Params, Units};
 
-use crate::{BallotRules, MAX_RETURNS, Order, PaymentKind, Prospect, RegisterAction};
+use crate::{
+    BallotRules, Banked, Due, List, MAX_RETURNS, Order, PaymentKind, Prospect, RegisterAction,
+};
 
 /// Enough to get past every check in a method, and too few to wait for a payout.
 pub const TRIAL: Units = Units(5_000);
@@ -34,6 +36,11 @@ const PAYOUT_PER_HUNDRED: u64 = 800;
 const TERMS_PER_HUNDRED: [u64; 2] = [110, 320];
 /// To read a list's row with the longest note and amounts, and to pay it.
 const LIST_PER_HUNDRED: u64 = 880;
+/// What a dividend's terms, and asking whether the bank pays, add to each part.
+const SPLIT_PER_HUNDRED: u64 = 400;
+/// To check and mark a row that the bank has returned, and to read a chunk in which it may have been.
+const PER_RETURNED_ROW: u64 = 50;
+const PER_SEARCHED_CHUNK: u64 = 400;
 /// To check and store such a row, if it is a leaver's.
 pub(crate) const PER_UPLOADED_ROW: u64 = 14;
 /// What a list's chunk takes beside its rows, in the deepest tree.
@@ -66,18 +73,35 @@ pub fn order(order: &Order, members: u64) -> Units {
             payout(members)
                 + Units(members.div_ceil(100) * TERMS_PER_HUNDRED[usize::from(is_large)])
         }
-        PaymentKind::List(list) => {
-            let rows = list.rows.div_ceil(100).saturating_mul(LIST_PER_HUNDRED);
-            Units(rows.saturating_add(PROPOSAL.0 + 10 * u64::from(list.chunks)))
+        PaymentKind::List(list) => listed(&list),
+        PaymentKind::Banked(Banked { due: Due::Shares(_), list, .. }) => {
+            let parts = payout(members).0 + members.div_ceil(100) * SPLIT_PER_HUNDRED;
+            Units(listed(&list).0 / 2 + parts)
+        }
+        PaymentKind::Banked(Banked { due, list, .. }) => {
+            let searched = if let Due::Returned(origin) = due { origin.chunks } else { 0 };
+            let per_row = if matches!(due, Due::Returned(_)) { PER_RETURNED_ROW } else { 1 };
+            let chunks = list.rows.min(searched.into()) * PER_SEARCHED_CHUNK;
+            Units(
+                listed(&list)
+                    .0
+                    .saturating_add(list.rows.saturating_mul(per_row))
+                    .saturating_add(chunks),
+            )
         }
     }
+}
+
+fn listed(list: &List) -> Units {
+    let rows = list.rows.div_ceil(100).saturating_mul(LIST_PER_HUNDRED);
+    Units(rows.saturating_add(PROPOSAL.0 + 10 * u64::from(list.chunks)))
 }
 
 /// The most that `order` takes by its `prospect`.
 pub fn paying(paid: &Order, prospect: &Prospect) -> Units {
     let members = prospect.record.members;
     let rows = match paid.kind {
-        PaymentKind::List(list) => list.rows,
+        kind if let Some(list) = kind.list() => list.rows,
         kind if kind.pays_members() => members,
         _ => 0,
     };

@@ -22,7 +22,11 @@ fn clean(line: u32) -> Listed {
     let rows = [("007", [123_450, 30_000, 0], "fuel, 2027"), ("Zoë", [500, 0, 100], "")];
     for (line, (id, money, note)) in (line..).zip(rows) {
         let ([amount, withheld, retained], note) = (money.map(Amount), note.as_bytes());
-        listed.push(line, id, ListRow { address: NOBODY, amount, withheld, retained, note });
+        listed.push(
+            line,
+            id,
+            ListRow { address: NOBODY, amount, withheld, retained, note, by_bank: false },
+        );
     }
     listed
 }
@@ -189,7 +193,7 @@ proptest! {
             let mut address = Address([first; 32]);
             address.0[31] = last;
             let [amount, withheld, retained] = money.map(|it| Amount(it >> shift));
-            let row = ListRow { address, amount, withheld, retained, note: note.as_bytes() };
+            let row = ListRow { address, amount, withheld, retained, note: note.as_bytes(), by_bank: false };
             row.write(&std::mem::replace(&mut before, address), &mut bytes);
             written.push(row);
         }

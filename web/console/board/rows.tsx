@@ -5,6 +5,7 @@ import { type Change, memberOf, type RegisterAction, type RowChange } from "../.
 import {
   type Address,
   type Board,
+  isByBank,
   listOf,
   type Motion,
   memberAddress,
@@ -94,7 +95,8 @@ export function PaymentRows({ board, order, members }: PaymentProps) {
     const { items, next } = await board.rows(order, from, ROWS_PER_PAGE);
     // Only a list can pay both a leaver and the member who has their id now.
     const withState = async (row: Row) => {
-      const now = list && (await board.treasury.identity({ Address: row.member.address }));
+      const now =
+        list && !isByBank(row) && (await board.treasury.identity({ Address: row.member.address }));
       return { ...row, hasLeft: !!now && !now.member };
     };
     return { items: await Promise.all(items.map(withState)), next };
@@ -114,7 +116,7 @@ export function PaymentRows({ board, order, members }: PaymentProps) {
     {
       name: "Address",
       kind: "extra",
-      cell: ({ member }) => <AccountLink address={member.address} />,
+      cell: (row) => (isByBank(row) ? "by bank" : <AccountLink address={row.member.address} />),
     },
     list
       ? { name: "Note", cell: ({ note }) => <Text>{note}</Text> }

@@ -13,6 +13,7 @@ import {
   type Motion,
   memberAddress,
   type PaymentOrder,
+  type Pot,
   type Terms,
 } from "../../client/index.ts";
 import { CURRENCY, coins, count, counted, moment, period } from "../format.ts";
@@ -63,7 +64,23 @@ function payment({ id, kind, amount }: PaymentOrder, money: Money): string {
   if ("DividendWith" in kind) return [dividend, ...terms(kind.DividendWith, money)].join(" ");
   if ("Withdrawal" in kind)
     return `Pay ${sum} to ${kind.Withdrawal.to}, as the withdrawal ${name}.`;
-  const pot = (it: string) => `the pot for ${it.toLowerCase()}`;
+  if ("Banked" in kind) {
+    const { due, list, bank, is_put_back } = kind.Banked;
+    const whole =
+      typeof due === "string"
+        ? payment({ id, kind: { List: list }, amount }, money)
+        : "Shares" in due
+          ? payment({ id, kind: { DividendWith: due.Shares }, amount }, money)
+          : `Pay ${sum} again for ${counted(list.rows, "payment")} that the bank returned, as ${name}.`;
+    const part = Number(bank.rows)
+      ? ` The bank pays ${money(bank.total)} of it to ${counted(bank.rows, "member")}.`
+      : "";
+    return `${whole}${part}${is_put_back ? " This puts back what a restore has lost." : ""}`;
+  }
+  const pot = (it: Pot) =>
+    typeof it === "string"
+      ? `the pot for ${it.toLowerCase()}`
+      : `the pot of the payout sealed ${it.Bank.slice(0, 16)}`;
   if ("Draw" in kind)
     return `Pay ${sum} out of ${pot(kind.Draw.from)} to ${kind.Draw.to}, as the withdrawal ${name}.`;
   if ("Earmark" in kind) return `Put ${sum} into ${pot(kind.Earmark.into)}, as ${name}.`;

@@ -4,6 +4,8 @@ import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
 import {
   type Address,
+  bankedOf,
+  isByBank,
   listOf,
   type Payment,
   type Row,
@@ -53,7 +55,13 @@ function Paying({ dividend, row }: { dividend: Payment; row: Row | null }) {
           <strong>
             <Text>{row.member.id}</Text>
           </strong>{" "}
-          was paid at <AccountLink address={row.member.address} />.
+          {isByBank(row) ? (
+            "was paid by bank."
+          ) : (
+            <>
+              was paid at <AccountLink address={row.member.address} />.
+            </>
+          )}
         </p>
       )}
       <Arithmetic dividend={dividend} row={row} is_unknown={false} />
@@ -203,13 +211,19 @@ function Paid(props: Props) {
   const [who, choose] = useMember(props.treasury);
   const list = listOf(order);
   const [terms, { decimals }] = [termsOf(order), useChain().genesis.params];
+  const bank = bankedOf(order)?.bank;
+  const byBank = BigInt(bank?.total ?? 0);
   const load = () =>
-    Promise.all([props.treasury.title(order), props.treasury.particulars(order.id)]);
+    Promise.all([
+      props.treasury.title(order),
+      props.treasury.particulars(order.id),
+      bank && byBank > 0n ? props.treasury.pot({ Bank: bank.seal }) : null,
+    ]);
   const about = useLoad(load, [order.id], SETTLED);
   if (!about.value) return <Loaded from={about}>{() => null}</Loaded>;
-  const [title, particulars] = about.value;
+  const [title, particulars, pot] = about.value;
   const { withheld = "0", retained = "0" } = particulars ?? {};
-  const rest = BigInt(order.amount) - BigInt(paid) - BigInt(withheld) - BigInt(retained);
+  const rest = BigInt(order.amount) - BigInt(paid) - byBank - BigInt(withheld) - BigInt(retained);
   return (
     <>
       {title && (
@@ -231,7 +245,9 @@ function Paid(props: Props) {
       <div class="figures">
         {Object.entries({
           Amount: order.amount,
-          Paid: paid,
+          ...(pot === null
+            ? { Paid: paid }
+            : { "Paid in coins": paid, "By bank": byBank, "Left in its pot": pot }),
           Withheld: withheld,
           ...(list ? { Retained: retained } : { Remainder: rest }),
         }).map(([label, amount]) => (

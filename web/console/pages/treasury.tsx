@@ -1,7 +1,7 @@
 // A treasury: its money, dividends and ballots, and any member's statement.
 
 import type { ComponentChildren } from "preact";
-import { listOf, Treasury, type Who } from "../../client/index.ts";
+import { bankedOf, listOf, Treasury, type Who } from "../../client/index.ts";
 import { noteVisit } from "../device.ts";
 import { COOPERATIVE, count, shorten } from "../format.ts";
 import { node, SETTLED, SLOW, useChain, useComputations, useLoad } from "../node.ts";
@@ -201,6 +201,14 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                   <Coins amount={pots.equity} bare />
                 </Figure>
               )}
+              {pots && BigInt(pots.total) > BigInt(pots.tax) + BigInt(pots.equity) && (
+                <Figure label="Of which for the bank">
+                  <Coins
+                    amount={BigInt(pots.total) - BigInt(pots.tax) - BigInt(pots.equity)}
+                    bare
+                  />
+                </Figure>
+              )}
               <Figure label="Members">{count(summary.members)}</Figure>
               <Figure label="Shares">{count(summary.total_shares)}</Figure>
               <Figure
@@ -239,7 +247,12 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                       {
                         name: "Paid",
                         kind: "number",
-                        cell: ({ paid }) => <Coins amount={paid} bare />,
+                        cell: ({ order, paid }) => (
+                          <Coins
+                            amount={BigInt(paid) + BigInt(bankedOf(order)?.bank.total ?? 0)}
+                            bare
+                          />
+                        ),
                       },
                     ]}
                   />

@@ -1,6 +1,8 @@
 // A member's part of a dividend, with its arithmetic worked again in this browser.
 
 import {
+  isByBank,
+  isReturn,
   listOf,
   type PaymentOrder,
   portion,
@@ -47,10 +49,20 @@ function Deductions({ row }: { row: Row }) {
       <div>
         <span>=</span>
         <Coins amount={row.amount} bare />
-        <span>coins paid</span>
+        <span>{isByBank(row) ? "paid" : "coins paid"}</span>
       </div>
     </>
   );
+}
+
+function ByBank({ row }: { row: Row }) {
+  return isByBank(row) ? (
+    <div>
+      <span />
+      <span />
+      <span>to the bank account, and not in coins</span>
+    </div>
+  ) : null;
 }
 
 export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
@@ -79,9 +91,13 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
         <div>
           <span />
           <Coins amount={gross} bare />
-          <span>{row.note ? <Text>{row.note}</Text> : "coins in the list"}</span>
+          <span>
+            {isReturn(dividend.order) && "paid again, since the bank returned "}
+            {row.note ? <Text>{row.note}</Text> : "coins in the list"}
+          </span>
         </div>
         <Deductions row={row} />
+        <ByBank row={row} />
       </div>
     );
   }
@@ -123,6 +139,7 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
         </span>
       </div>
       <Deductions row={row} />
+      <ByBank row={row} />
     </div>
   );
 }

@@ -142,13 +142,18 @@ fn describe(report: &Report, decimals: u8) -> Fields {
 
 fn dividend(dividend: &Dividend, decimals: u8) -> String {
     let Dividend { treasury, id, height, members, .. } = dividend;
-    let [amount, paid] = [dividend.amount, dividend.paid].map(|it| it.to_coins(decimals));
+    let [amount, paid] =
+        [dividend.amount, dividend.paid + dividend.by_bank].map(|it| it.to_coins(decimals));
     let verdict = match dividend.kind {
         _ if !dividend.each_paid_once => "WRONG",
-        "list" => "every listed member was paid once",
+        "list" | "returns" => "every listed member was paid once",
         _ => "every member was paid once",
     };
+    let by_bank = match dividend.by_bank.0 {
+        0 => String::new(),
+        _ => format!(", {} of it left to the bank", dividend.by_bank.to_coins(decimals)),
+    };
     format!(
-        "{id:?} of {treasury}, block {height}: {paid} of {amount} to {members} members; {verdict}"
+        "{id:?} of {treasury}, block {height}: {paid} of {amount} to {members} members{by_bank}; {verdict}"
     )
 }

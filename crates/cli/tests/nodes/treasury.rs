@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bank;
+mod bank_payouts;
 mod boards;
 mod counts;
 mod daily;

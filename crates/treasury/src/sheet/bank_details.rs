@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::records::{self, Record, Source};
 use super::{BadRows, COLUMNS, Mistake, SheetErrors, id};
+use crate::bank::{Account, Format};
 use crate::pain001::BankAccount;
 use crate::table::{Column, number};
 
@@ -45,6 +46,27 @@ pub fn each_id(
             Ok(())
         },
     )
+}
+
+/// Hands over the line, the id and the account of each row that has an account.
+pub(crate) fn each_account(
+    source: Source<'_>,
+    headings: [Option<&str>; 4],
+    format: &Format,
+    mut visit: impl FnMut(usize, String, Account),
+) -> Result<(), SheetErrors> {
+    let has_account =
+        |it: &Record<'_>| it.cell(2).is_ok_and(|number| format.account("-", number, "").is_ok());
+    records::read(source, &columns(headings), has_account, |record| {
+        if record.row.is_decoration() || record.cell(2)?.is_empty() {
+            return Ok(());
+        } else if record.cell(0)?.is_empty() {
+            return Err(Mistake::Empty("member"));
+        }
+        let account = format.account(&record.text(1)?, record.cell(2)?, record.cell(3)?);
+        visit(record.line(), id::read(record.cell(0)?)?, account.map_err(Mistake::BankAccount)?);
+        Ok(())
+    })
 }
 
 /// Fails if a row has an account but no id that can be read, since it may be anyone's.

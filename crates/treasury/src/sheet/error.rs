@@ -112,6 +112,8 @@ pub enum Mistake {
     BankAccount(crate::pain001::BadAccount),
     #[error("{} may stand for a missing id: write the id, or give the member's address", quoted(.0))]
     Placeholder(String),
+    #[error("{} is no reference of a payout, which has seven letters and eight digits", quoted(.0))]
+    NoReference(String),
     #[error("the file may have at most {0} rows")]
     TooManyRows(usize),
     #[error("the {0} is not in UTF-8: save the file as \"CSV UTF-8\" or as .xlsx")]

@@ -188,8 +188,14 @@ impl Rows<'_> {
         if note.len() > MAX_NOTE_BYTES || note.contains(is_unfit) {
             return Err(Mistake::Note);
         }
-        let payment =
-            ListRow { address: NOBODY, amount, withheld, retained, note: note.as_bytes() };
+        let payment = ListRow {
+            address: NOBODY,
+            amount,
+            withheld,
+            retained,
+            note: note.as_bytes(),
+            by_bank: false,
+        };
         let is_borne_out = self.note_unread(row, payment.paid().ok_or(Mistake::HoldsBackTooMuch)?);
         if !is_borne_out && let Some(number) = self.cut_deduction(row, amount) {
             return Err(Mistake::SplitMoney(number));

@@ -3,6 +3,7 @@
 //!
 //! `SEEDS=500..9000` runs other stories than the usual. A failure prints its seed and its story.
 
+mod bank;
 mod cash_outs;
 #[path = "../sandbox/chain.rs"]
 #[allow(dead_code, reason = "the other tests use the rest")]

@@ -705,7 +705,7 @@ impl Model {
             Act::Pay(order) => {
                 require(!self.is_half_loaded || !act.uses_members(), Rule::HalfLoaded)?;
                 if let PaymentKind::Draw { from, .. } | PaymentKind::Release { from } = order.kind {
-                    let pot = &mut self.fund.pots[from as usize];
+                    let pot = &mut self.fund.pots[usize::from(from == Pot::Equity)];
                     *pot = pot.checked_sub(order.amount).ok_or(Rule::PotHoldsEnough)?;
                 }
                 self.fund.can_spend(match order.kind {
@@ -852,12 +852,12 @@ impl Model {
         let mut rows = listed.unwrap_or_else(by_shares);
         let pots = &mut self.fund.pots;
         match order.kind {
-            PaymentKind::Earmark { into } => pots[into as usize] += order.amount,
+            PaymentKind::Earmark { into } => pots[usize::from(into == Pot::Equity)] += order.amount,
             PaymentKind::List(list) => *pots = [pots[0] + list.withheld, pots[1] + list.retained],
             PaymentKind::DividendWith(terms) => {
                 let gross = PaymentKind::DividendWith(Terms { withheld_ppm: 0, ..terms });
                 let withheld = members.values().map(|row| part_of(gross, row) - part(row));
-                pots[Pot::Tax as usize] += withheld.sum();
+                pots[0] += withheld.sum();
             }
             _ => {}
         }

@@ -395,7 +395,14 @@ impl Story {
             listed.push(
                 0,
                 &row.id,
-                ListRow { address: row.address, amount, withheld, retained, note: b"" },
+                ListRow {
+                    address: row.address,
+                    amount,
+                    withheld,
+                    retained,
+                    note: b"",
+                    by_bank: false,
+                },
             );
             payees.push(Payee::At(row.address));
             rows.insert(who, (row, amount - withheld - retained));

@@ -68,7 +68,11 @@ pub(crate) fn listed<'a>(rows: impl IntoIterator<Item = (&'a str, [u128; 3], &'a
     let mut listed = Listed::default();
     for (line, (id, money, note)) in (2..).zip(rows) {
         let ([amount, withheld, retained], note) = (money.map(Amount), note.as_bytes());
-        listed.push(line, id, ListRow { address: ANN, amount, withheld, retained, note });
+        listed.push(
+            line,
+            id,
+            ListRow { address: ANN, amount, withheld, retained, note, by_bank: false },
+        );
     }
     listed
 }

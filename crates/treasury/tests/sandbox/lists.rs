@@ -104,7 +104,8 @@ fn by_hand(
         let (mut bytes, mut before) = (Vec::new(), NOBODY);
         for &(address, amount, withheld) in rows {
             let (amount, withheld, retained) = (Amount(amount), Amount(withheld), Amount::ZERO);
-            ListRow { address, amount, withheld, retained, note: b"" }.write(&before, &mut bytes);
+            ListRow { address, amount, withheld, retained, note: b"", by_bank: false }
+                .write(&before, &mut bytes);
             before = address;
         }
         bytes

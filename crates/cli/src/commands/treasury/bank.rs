@@ -1,9 +1,10 @@
-//! `bank`: the treasurer's side of cash-outs.
+//! `bank`: its commands, and the treasurer's side of cash-outs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::CallRequest;
+use marrowgate_treasury::bank::Reference;
 use marrowgate_treasury::{
     CashOut, CashOutStage, CashOutTerms, MAX_RETURNS, RegisterAction, check_new_name,
     currency_decimals, returns_order, run_of,
@@ -12,6 +13,8 @@ use marrowgate_types::{Amount, Timestamp};
 
 use super::amend::{report_unchanged, stays};
 use super::bank_export::{self, Export};
+use super::bank_files;
+use super::bank_return::{self, Return};
 use super::books::{Books, ReadArgs};
 use super::cash_out::{number_of, offer_in_words, stage_name};
 use super::changes;
@@ -49,19 +52,12 @@ enum Command {
     List(ReadArgs),
     /// Write the cash-outs that wait as an ISO 20022 pain.001 file for your bank
     Export(Box<Export>),
-    /// Credit members again with cash-outs that the bank did not pay
-    Return {
-        #[command(flatten)]
-        send: SendArgs,
-        /// The end-to-end references, as the bank's statement gives them
-        #[arg(value_name = "REFERENCE", required = true)]
-        references: Vec<String>,
-        /// A name for this credit, such as that of the statement. No name is ever paid twice
-        #[arg(long, value_name = "NAME")]
-        id: String,
-        #[command(flatten)]
-        title: Title,
-    },
+    /// Write the files with which your bank pays its part of a dividend or a list
+    Files(bank_files::Files),
+    /// Credit members with payments that the bank has returned, or pay those again
+    Return(Box<Return>),
+    /// After a restore, pay a dividend or a list again whose files have been written
+    PutBack(bank_files::PutBack),
     #[command(hide = true)]
     Assign {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -104,8 +100,19 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
              use `treasury correct`"
         ),
         Command::Settle { send, id } => settle(&send.open(global).await?, &id).await,
-        Command::Return { send, references, id, title } => {
-            credit(&send.open(global).await?, &references, &id, &title).await
+        Command::Files(args) => bank_files::files(args, global).await,
+        Command::PutBack(args) => bank_files::put_back(args, global).await,
+        Command::Return(ref args) if let Some(of) = &args.of => {
+            bank_return::run(args, of, global).await
+        }
+        Command::Return(args) => {
+            let is_of_payout =
+                args.bank.is_given() || args.given.iter().any(|it| Reference::has_form(it));
+            ensure!(
+                !is_of_payout,
+                "nothing was sent: name the dividend or the list of these payments with --of"
+            );
+            credit(&args.send.open(global).await?, &args.given, &args.id, &args.title).await
         }
     }
 }

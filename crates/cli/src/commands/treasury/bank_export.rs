@@ -113,7 +113,16 @@ pub(super) struct Export {
     worksheet: Option<String>,
 }
 
-fn parse_day(text: &str) -> Result<String, &'static str> {
+/// Stops unless a bank would take an order for this `day`.
+pub(super) fn require_near(day: &str) -> anyhow::Result<()> {
+    let earliest = humantime::format_rfc3339(SystemTime::now() - MOST_BEHIND_UTC);
+    ensure!(*day >= earliest.to_string()[..day.len()], "nothing was sent: {day} has passed");
+    let latest = humantime::format_rfc3339(SystemTime::now() + MOST_AHEAD);
+    ensure!(*day <= *latest.to_string(), "nothing was sent: {day} is over a year ahead");
+    Ok(())
+}
+
+pub(super) fn parse_day(text: &str) -> Result<String, &'static str> {
     let midnight = humantime::parse_rfc3339(&format!("{text}T00:00:00Z"));
     midnight.map(|_| text.into()).map_err(|_| "give a day, such as 2027-05-31")
 }
@@ -337,15 +346,7 @@ impl Export {
         first: u64,
         waiting: Vec<Traced>,
     ) -> anyhow::Result<(BankRun, Matched)> {
-        if let Some(day) = &self.date {
-            let earliest = humantime::format_rfc3339(SystemTime::now() - MOST_BEHIND_UTC);
-            ensure!(
-                **day >= earliest.to_string()[..day.len()],
-                "nothing was sent: {day} has passed"
-            );
-            let latest = humantime::format_rfc3339(SystemTime::now() + MOST_AHEAD);
-            ensure!(*day <= latest.to_string(), "nothing was sent: {day} is over a year ahead");
-        }
+        self.date.iter().try_for_each(|day| require_near(day))?;
         let last = waiting.last().map_or(0, |it| it.0.number);
         let matched = self.with_details(desk, waiting)?;
         let doubtful = Vec::from_iter(matched.missing.iter().filter(|it| it.1.is_none()).cloned());

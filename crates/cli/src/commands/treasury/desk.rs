@@ -15,7 +15,7 @@ use super::books::Books;
 use super::cost::Cost;
 use super::notes::{Notes, is_verbose};
 use super::trial::Trial;
-use super::{pay, restate};
+use super::{bank_payout, pay, restate};
 use crate::send::{CallArgs, Session, Unnamed, Until, WaitArgs};
 use crate::{Global, show};
 
@@ -141,6 +141,9 @@ impl Desk<'_> {
         match (attempt, self.payer(&ahead, order)?) {
             (Attempt::Follow(id), _) | (_, Some(id)) => self.follow_payment(under_way(id)).await,
             (Attempt::Send(nonce), None) => {
+                if order.kind.has_rows() {
+                    bank_payout::require_none_lost(&self.books, Some(order), self.global).await?;
+                }
                 self.check_approval(&ahead, order, &call)?;
                 self.report_payment(&self.attempt(order, nonce, call).await?)
             }

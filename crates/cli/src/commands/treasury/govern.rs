@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::agenda::Agenda;
 use super::ballot_words::Poll;
+use super::bank_payout::{self, Novelties};
 use super::books::{Books, ReadArgs};
 use super::desk::{Desk, SendArgs, await_what_was_read, under_way};
 use super::notes::Notes;
@@ -50,6 +51,8 @@ pub(super) struct Approve {
     consent: Consent,
     #[command(flatten)]
     despite: Despite,
+    #[command(flatten)]
+    novelties: Novelties,
 }
 
 #[derive(clap::Args)]
@@ -97,6 +100,7 @@ impl Subject {
                 if let Some(warning) = slips::warning(books, order).await? {
                     notes.add("warning", warning);
                 }
+                super::pot::add_payout(books, order, notes).await?;
                 if let PaymentKind::Returns { hash, .. } = order.kind {
                     let returns = reader.returns(hash).await?;
                     cash_out::describe(books, &returns, &books.reader.bank_runs().await?, notes);
@@ -188,7 +192,7 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
 }
 
 pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()> {
-    let Approve { which, consent, despite } = args;
+    let Approve { which, consent, despite, novelties } = args;
     let desk = which.send.open(global).await?;
     let agenda = Agenda::read(&desk.books).await?;
     if let Some(open) = agenda.pending().find(|it| it.id == which.proposal) {
@@ -237,17 +241,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         }
         Subject::Batch(batch) => approve_batch(&desk, (batch, call), (&consent, despite)).await,
         Subject::Payment(order) if consent.dry_run => {
-            match order.kind.has_rows() {
-                true => rows::print_to_pay(&desk.books, &order, notes, global).await?,
-                false => notes.print(global)?,
-            }
-            // Anyone may read the rows, but only an officer's approval can be tried.
-            let officers = desk.books.reader.officers().await?.addresses;
-            if !officers.contains(&desk.session.signer.address()) {
-                return Ok(());
-            }
-            desk.rehearse(&order, pay::approval(&desk.books, &order, Asked::Proposal(id)).await?)
-                .await
+            rehearse_payment(&desk, (id, &order), notes).await
         }
         Subject::Ballot(
             BallotAction::OpenWith { question, rules, .. }
@@ -260,6 +254,9 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         }
         _ if consent.dry_run => notes.print(global),
         Subject::Payment(order) => {
+            if order.kind.bank().is_some() {
+                novelties.check(&desk.books, &order, global).await?;
+            }
             desk.pay(&order, pay::approval(&desk.books, &order, Asked::Proposal(id)).await?).await
         }
         Subject::Recovery(recovery) => rescue::approve_recovery(&desk, recovery, call).await,
@@ -287,6 +284,27 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         }
         Subject::Ballot(_) => ballot::decide(&desk, call).await,
     }
+}
+
+/// Prints the rows of a proposed `order`, and fails as its approval would.
+async fn rehearse_payment(
+    desk: &Desk<'_>,
+    (id, order): (ProposalId, &Order),
+    notes: Notes,
+) -> anyhow::Result<()> {
+    match order.kind.has_rows() {
+        true if order.kind.bank().is_some() => {
+            bank_payout::print_to_pay(&desk.books, order, notes, desk.global).await?
+        }
+        true => rows::print_to_pay(&desk.books, order, notes, desk.global).await?,
+        false => notes.print(desk.global)?,
+    }
+    // Anyone may read the rows, but only an officer's approval can be tried.
+    let officers = desk.books.reader.officers().await?.addresses;
+    if !officers.contains(&desk.session.signer.address()) {
+        return Ok(());
+    }
+    desk.rehearse(order, pay::approval(&desk.books, order, Asked::Proposal(id)).await?).await
 }
 
 /// Notes a batch's facts for programs, and returns it with up to `most` of its rows in words.

@@ -1,12 +1,14 @@
 //! `pay` and `discard`: a list, from its file to the fund.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::bank::Rows;
 use marrowgate_treasury::sheet::list::{self, ListOptions};
 use marrowgate_treasury::{Ahead, Error, ListPlan, Listed, SharedIds, check_new_name, units};
 use marrowgate_types::Call;
 
+use super::bank_payout::{BankArgs, Proposing};
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
@@ -20,9 +22,9 @@ use crate::progress::Progress;
 use crate::send::parse_coins;
 
 /// How the fund refuses to begin an upload whose members were looked up in an earlier revision.
-const OVERTAKEN: &str = "the register has changed since this list was read";
+pub(super) const OVERTAKEN: &str = "the register has changed since this list was read";
 /// A registrar who never pauses must not keep the command going for ever.
-const MAX_OVERTAKEN: usize = 10;
+pub(super) const MAX_OVERTAKEN: usize = 10;
 
 #[derive(clap::Args)]
 pub(super) struct Pay {
@@ -41,6 +43,8 @@ pub(super) struct Pay {
     /// Send nothing. Check every row, and print the totals and what would stop the payment
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    bank: BankArgs,
 }
 
 #[derive(clap::Args)]
@@ -120,40 +124,53 @@ impl ListFile {
             .with_context(|| format!("cannot read {}", self.path.display()))?;
         list::read(&bytes, &options).map_err(|error| table_file::refusal(&self.path, &error))
     }
+}
 
-    async fn plan<'a>(
-        &self,
-        books: &Books,
-        id: &str,
-        listed: &'a Listed,
-        shared: SharedIds,
-    ) -> anyhow::Result<ListPlan<'a>> {
-        let mut progress = Progress::new();
-        let hear = |done, total| progress.count("members looked up", done, total);
-        match ListPlan::read(&books.reader, id, listed, shared, hear).await {
-            Err(Error::Sheet(mistakes)) => Err(table_file::refusal(&self.path, &mistakes)),
-            planned => planned.context("nothing was sent"),
-        }
+/// Looks up the members of the rows that the file at `path` has `listed`.
+pub(super) async fn plan<'a>(
+    books: &Books,
+    path: &Path,
+    id: &str,
+    listed: &'a Listed,
+    shared: SharedIds,
+) -> anyhow::Result<ListPlan<'a>> {
+    let mut progress = Progress::new();
+    let hear = |done, total| progress.count("members looked up", done, total);
+    match ListPlan::read(&books.reader, id, listed, shared, hear).await {
+        Err(Error::Sheet(mistakes)) => Err(table_file::refusal(path, &mistakes)),
+        planned => planned.context("nothing was sent"),
     }
 }
 
 pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
-    let Pay { send, file, id, title, latest_holders, dry_run } = args;
+    let Pay { send, file, id, title, latest_holders, dry_run, bank } = args;
     let shared = if latest_holders { SharedIds::PayLatest } else { SharedIds::Refuse };
     if let Err(why) = check_new_name(&id) {
         bail!("nothing was sent: the id {why}. Put any other words in --title");
     }
-    if dry_run {
+    if bank.is_given() {
+        let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
+        let (instruction, listed) = (bank.instruction(&books).await?, file.read(&books)?);
+        let asked = Proposing {
+            send: &send,
+            id: &id,
+            title: &title,
+            shared,
+            is_dry: dry_run,
+            list: Some(&file.path),
+        };
+        return bank.propose(&books, (asked, Rows::List(&listed)), &instruction, global).await;
+    } else if dry_run {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
         let listed = file.read(&books)?;
-        let plan = file.plan(&books, &id, &listed, shared).await?;
+        let plan = plan(&books, &file.path, &id, &listed, shared).await?;
         return report_dry_run(&books, &plan, &title, &send, global).await;
     }
     let desk = send.open(global).await?;
     let listed = file.read(&desk.books)?;
     let mut overtaken = 0;
     let plan = loop {
-        let plan = file.plan(&desk.books, &id, &listed, shared).await?;
+        let plan = plan(&desk.books, &file.path, &id, &listed, shared).await?;
         if desk.books.reader.payment(&id).await?.is_some() {
             break plan;
         }
@@ -170,7 +187,7 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
 }
 
 /// Uploads what the fund lacks of a list, unless this officer's approval of it must then fail.
-async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
+pub(super) async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
     let (Desk { session, books, .. }, order) = (desk, plan.order());
     if let Some(why) = desk.refusal_of(desk.treasury.begin_list(order)).await? {
         bail!("nothing was sent: {}", crate::show::printable(&why));

@@ -1,7 +1,7 @@
 //! The rows of a list, printed as they are read and checked against its totals.
 
 use anyhow::ensure;
-use marrowgate_treasury::{Error, List, Order, Row};
+use marrowgate_treasury::{Error, List, Order, Row, paid_to};
 use marrowgate_types::Amount;
 
 use super::books::Books;
@@ -28,7 +28,7 @@ pub(super) async fn print(
         sums = std::array::from_fn(|at| sums[at].saturating_add(money[at].0));
         count += 1;
         let ([amount, withheld, retained], address) =
-            (money.map(Cell::Money), row.member.address.to_string());
+            (money.map(Cell::Money), paid_to(row.member.address));
         let [id, address, note] = [&*row.member.id, &address, &row.note].map(Cell::Text);
         table.add(&[id, address, amount, withheld, retained, Cell::Money(row.amount), note])
     };

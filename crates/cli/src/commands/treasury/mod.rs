@@ -9,11 +9,14 @@ mod ballot_words;
 mod bank;
 mod bank_doubts;
 mod bank_export;
+mod bank_files;
 mod bank_likeness;
 mod bank_lost;
 mod bank_past;
 mod bank_payees;
+mod bank_payout;
 mod bank_record;
+mod bank_return;
 mod books;
 mod cash_out;
 mod changes;
@@ -58,6 +61,9 @@ pub(crate) struct Args {
     /// Also print units, tips and blocks. JSON always has them
     #[arg(long, global = true)]
     verbose: bool,
+    /// The folder with the private records of payouts by bank [default: bank-records]
+    #[arg(long, global = true, env = "MARROWGATE_RECORDS", value_name = "FOLDER")]
+    records: Option<std::path::PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -67,20 +73,20 @@ enum Command {
     /// Make the register equal to a sheet, or change only the rows that it has
     Import(sheet::Import),
     /// Share an amount among the members by their shares
-    Dividend(pay::Dividend),
+    Dividend(Box<pay::Dividend>),
     /// Pay each member the amount that a list gives them
-    Pay(list::Pay),
+    Pay(Box<list::Pay>),
     /// Remove a list that was uploaded and will not be paid
     Discard(list::Discard),
     /// Give every member the same amount, so that they can pay fees
     Grant(pay::Grant),
     /// Pay one address from the treasury
     Withdraw(pay::Withdraw),
-    /// Put coins into the pot for tax or equity, or free them
+    /// Put coins into a pot, or free them
     Pot(pot::Args),
     /// Hand in your coins as a member, to be paid to your bank account
     CashOut(cash_out::Args),
-    /// Take members' cash-outs, write them as a file for the bank, and credit what it returns
+    /// Write payouts and cash-outs as files for the bank, and credit what it returns
     Bank(bank::Args),
     /// Print every row of a dividend or a list as CSV
     Export(rows::Export),
@@ -144,11 +150,12 @@ enum Command {
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     global.is_verbose.get_or_init(|| args.verbose);
+    args.records.into_iter().for_each(|it| _ = global.bank_records.set(it));
     let ran = match args.command {
         Command::Create(args) => sheet::create(args, global).await,
         Command::Import(args) => sheet::import(args, global).await,
-        Command::Dividend(args) => pay::dividend(args, global).await,
-        Command::Pay(args) => list::pay(args, global).await,
+        Command::Dividend(args) => pay::dividend(*args, global).await,
+        Command::Pay(args) => list::pay(*args, global).await,
         Command::Discard(args) => list::discard(args, global).await,
         Command::Grant(args) => pay::grant(args, global).await,
         Command::Withdraw(args) => pay::withdraw(args, global).await,

@@ -1,12 +1,14 @@
 //! `dividend`, `grant` and `withdraw`.
 
 use anyhow::{bail, ensure};
+use marrowgate_treasury::bank::Rows;
 use marrowgate_treasury::{
-    Ahead, Fate, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, Pot, ProposalId, Prospect,
-    Terms, on, strands, units, without_basis,
+    Ahead, Banked, Due, Fate, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId,
+    Prospect, SharedIds, Terms, on, strands, units, without_basis,
 };
 use marrowgate_types::{Address, Amount, Call, Hash, Params, TxId};
 
+use super::bank_payout::{self, BankArgs, Proposing};
 use super::books::Books;
 use super::desk::SendArgs;
 use super::notes::Notes;
@@ -30,7 +32,7 @@ pub(super) struct Dividend {
     dry_run: bool,
     #[command(flatten)]
     title: Title,
-    /// Round each part down to a multiple of this, such as 0.01 [default: the base unit]
+    /// Round each part down to a multiple of this, such as 0.01 [default: the base unit, or a cent with --bank]
     #[arg(long, value_name = "COINS")]
     round_to: Option<String>,
     /// Pay nothing to a member whose part is less than this. It stays in the treasury
@@ -39,6 +41,11 @@ pub(super) struct Dividend {
     /// Withhold this percentage of each part, such as 26.375. It goes into the pot `tax`
     #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
     withhold: Option<u32>,
+    /// An id in --bank that two members have had means the later of them [default: refuse, and name its line]
+    #[arg(long, requires = "bank")]
+    latest_holders: bool,
+    #[command(flatten)]
+    bank: BankArgs,
 }
 
 #[derive(clap::Args)]
@@ -86,9 +93,9 @@ pub(super) struct Withdraw {
     address: Address,
     /// How much, in coins
     amount: String,
-    /// Take the coins out of this pot: `tax` or `equity`
-    #[arg(long, value_name = "POT", value_parser = pot::parse)]
-    from: Option<Pot>,
+    /// Take the coins out of this pot: `tax`, `equity`, or the name of a payout by bank
+    #[arg(long, value_name = "POT")]
+    from: Option<String>,
     /// A name for this withdrawal. No name is ever paid twice [default: a new one]
     #[arg(long, value_name = "NAME")]
     id: Option<String>,
@@ -97,19 +104,42 @@ pub(super) struct Withdraw {
 }
 
 pub(super) async fn dividend(args: Dividend, global: &Global) -> anyhow::Result<()> {
-    let Dividend { send, amount, id, dry_run, title, round_to, minimum, withhold } = args;
-    let terms = |params: &Params| {
+    let Dividend {
+        send,
+        amount,
+        id,
+        dry_run,
+        title,
+        round_to,
+        minimum,
+        withhold,
+        latest_holders,
+        bank,
+    } = args;
+    let terms = |params: &Params, step| {
         let coins =
             |text: &Option<String>| text.as_ref().map(|it| parse_coins(it, params)).transpose();
         let terms = Terms {
-            round_to: coins(&round_to)?.unwrap_or(Terms::PLAIN.round_to),
+            round_to: coins(&round_to)?.unwrap_or(step),
             minimum: coins(&minimum)?.unwrap_or_default(),
             withheld_ppm: withhold.unwrap_or(0),
         };
         ensure!(terms.are_sound(), "--round-to must be more than 0");
-        Ok(PaymentKind::dividend(terms))
+        Ok(terms)
     };
-    pay_all(&send, (id, title), (terms, &amount), dry_run, global).await
+    if bank.is_given() {
+        let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
+        let (instruction, params) = (bank.instruction(&books).await?, &books.params);
+        let rows =
+            Rows::Dividend(parse_coins(&amount, params)?, terms(params, instruction.step()?)?);
+        let shared = if latest_holders { SharedIds::PayLatest } else { SharedIds::Refuse };
+        let id = &id.unwrap_or_else(|| "x".repeat(MAX_ID_BYTES));
+        let asked =
+            Proposing { send: &send, id, title: &title, shared, is_dry: dry_run, list: None };
+        return bank.propose(&books, (asked, rows), &instruction, global).await;
+    }
+    let kind = |params: &Params| terms(params, Terms::PLAIN.round_to).map(PaymentKind::dividend);
+    pay_all(&send, (id, title), (kind, &amount), dry_run, global).await
 }
 
 pub(super) async fn grant(args: Grant, global: &Global) -> anyhow::Result<()> {
@@ -311,10 +341,14 @@ async fn check_record_date(
 
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
     let Withdraw { send, address: to, amount: coins, from, id, title } = args;
-    let kind = from.map_or(PaymentKind::Withdrawal { to }, |from| PaymentKind::Draw { from, to });
     let desk = send.open(global).await?;
+    let from = match from {
+        Some(name) => Some(pot::named(&desk.books, &name).await?),
+        None => None,
+    };
+    let kind = from.map_or(PaymentKind::Withdrawal { to }, |from| PaymentKind::Draw { from, to });
     let amount = desk.session.amount(&coins)?;
-    let source = from.map_or(String::new(), |it| format!("the pot {} of ", it.name()));
+    let source = from.map_or(String::new(), |it| format!("the pot {} of ", pot::in_words(it)));
     let words =
         format!("withdraw {} from {source}{} to {to}", desk.books.coins(amount), send.treasury);
     if let Some(id) = id {
@@ -332,7 +366,7 @@ pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<
 
 /// An order in a few words.
 pub(super) fn summarise(Order { id, kind, amount }: &Order, decimals: u8) -> String {
-    let coins = amount.to_coins(decimals);
+    let (coins, by_bank) = (amount.to_coins(decimals), bank_payout::in_words(*kind, decimals));
     match kind {
         PaymentKind::Dividend => format!("dividend {id:?} of {coins}"),
         PaymentKind::Returns { count, .. } => {
@@ -341,18 +375,27 @@ pub(super) fn summarise(Order { id, kind, amount }: &Order, decimals: u8) -> Str
         PaymentKind::Grant => format!("grant {id:?} of {coins} to each member"),
         PaymentKind::Withdrawal { to } => format!("withdrawal {id:?} of {coins} to {to}"),
         PaymentKind::Draw { from, to } => {
-            format!("withdrawal {id:?} of {coins} from the pot {} to {to}", from.name())
+            format!("withdrawal {id:?} of {coins} from the pot {} to {to}", pot::in_words(*from))
         }
         PaymentKind::Earmark { into } => {
-            format!("addition {id:?} of {coins} to the pot {}", into.name())
+            format!("addition {id:?} of {coins} to the pot {}", pot::in_words(*into))
         }
         PaymentKind::Release { from } => {
-            format!("release {id:?} of {coins} from the pot {}", from.name())
+            format!("release {id:?} of {coins} from the pot {}", pot::in_words(*from))
         }
-        PaymentKind::DividendWith(terms) => {
-            format!("dividend {id:?} of {coins}{}", terms_in_words(terms, decimals))
+        PaymentKind::Banked(Banked { due: Due::Returned(_), list, .. }) => {
+            format!(
+                "credit {id:?} of {coins} for {} payments that the bank returned{by_bank}",
+                list.rows
+            )
         }
-        PaymentKind::List(List { rows, root, withheld, retained, .. }) => {
+        PaymentKind::DividendWith(terms)
+        | PaymentKind::Banked(Banked { due: Due::Shares(terms), .. }) => {
+            format!("dividend {id:?} of {coins}{}{by_bank}", terms_in_words(terms, decimals))
+        }
+        PaymentKind::List(list) | PaymentKind::Banked(Banked { list, .. }) => {
+            let (List { rows, root, withheld, retained, .. }, noun) =
+                (list, if kind.is_dividend() { "dividend" } else { "list" });
             let held = [(withheld, "withheld"), (retained, "retained")].map(|(sum, what)| {
                 if sum.0 == 0 {
                     String::new()
@@ -361,7 +404,7 @@ pub(super) fn summarise(Order { id, kind, amount }: &Order, decimals: u8) -> Str
                 }
             });
             format!(
-                "list {id:?} of {coins} in {rows} rows{}, with the hash {}",
+                "{noun} {id:?} of {coins} in {rows} rows{}{by_bank}, with the hash {}",
                 held.concat(),
                 Hash(*root)
             )
@@ -388,30 +431,35 @@ pub(super) fn describe(payment: &Payment, decimals: u8, notes: &mut Notes) {
     let Payment { order, paid, members, .. } = payment;
     notes.text.add("order", summarise(order, decimals));
     notes.add_money("paid", *paid, decimals);
-    let kept = order.amount.saturating_sub(*paid);
+    if let Some(bank) = order.kind.bank() {
+        notes.add_money("by_bank", bank.total, decimals).add("bank_rows", bank.rows);
+        notes.text.add(
+            "",
+            format_args!("`treasury bank files --id {}` writes the bank's files", order.id),
+        );
+    }
+    let kept = order.amount.saturating_sub(payment.received());
     match order.kind {
         PaymentKind::Withdrawal { .. }
         | PaymentKind::Returns { .. }
         | PaymentKind::Draw { .. }
         | PaymentKind::Earmark { .. }
         | PaymentKind::Release { .. } => return,
-        PaymentKind::List(List { rows, withheld, retained, .. }) => {
+        kind if let Some(List { rows, withheld, retained, .. }) = kind.list() => {
             notes
                 .add_money("withheld", withheld, decimals)
                 .add_money("retained", retained, decimals);
             notes.add("rows", rows);
             return;
         }
-        PaymentKind::DividendWith(terms) if terms.withheld_ppm > 0 => {
+        kind if kind.terms().is_some_and(|it| it.withheld_ppm > 0) => {
             notes.add_money("kept", kept, decimals);
             notes
                 .text
                 .add("", "that is what was withheld and the remainder: `treasury export` has each");
         }
-        PaymentKind::Dividend | PaymentKind::DividendWith(_) => {
-            notes.add_money("remainder", kept, decimals);
-        }
         PaymentKind::Grant => {}
+        _ => _ = notes.add_money("remainder", kept, decimals),
     }
     notes.add("members", *members);
 }

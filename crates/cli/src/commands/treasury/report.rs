@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
-use super::{accounts, cash_out, pay, rescue, sheet, staff};
+use super::{accounts, bank_payout, cash_out, pay, rescue, sheet, staff};
 use crate::{Global, show};
 
 const NOT_FOLLOWED: &str = "0.1.0 did not record what became of this member. If they are in the \
@@ -70,22 +70,30 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     }
     notes.json.insert("running".into(), json!(running));
 
-    let is_dividend = |payment: &Payment| payment.order.kind.terms().is_some();
+    let is_dividend = |payment: &Payment| payment.order.kind.is_dividend();
     let (dividends, lists): (Vec<_>, _) =
         reader.dividends().await?.into_iter().partition(is_dividend);
-    for Payment { order, paid, members, time_ms, .. } in &dividends {
-        let (id, amount, paid) = (&order.id, books.coins(order.amount), books.coins(*paid));
+    let by_bank = |it: &Payment| bank_payout::in_words(it.order.kind, books.params.decimals);
+    for payment @ Payment { order, members, time_ms, .. } in &dividends {
+        let (id, amount, paid) =
+            (&order.id, books.coins(order.amount), books.coins(payment.received()));
         let time = show::time(Timestamp(*time_ms));
-        let line = format!("{id}: {paid} of {amount} to {members} members, begun at {time}");
+        let line = format!(
+            "{id}: {paid} of {amount} to {members} members{}, begun at {time}",
+            by_bank(payment)
+        );
         notes.text.add("dividend", line);
     }
     notes.json.insert("dividends".into(), dividends.iter().map(dividend_json).collect());
-    for Payment { order, paid, .. } in &lists {
-        let (id, amount, paid) = (&order.id, books.coins(order.amount), books.coins(*paid));
-        notes.text.add("list", format_args!("{id}: {paid} of {amount}"));
+    for payment @ Payment { order, .. } in &lists {
+        let (id, amount, paid) =
+            (&order.id, books.coins(order.amount), books.coins(payment.received()));
+        notes
+            .text
+            .add(noun(order.kind), format_args!("{id}: {paid} of {amount}{}", by_bank(payment)));
     }
     notes.json.insert("lists".into(), lists.iter().map(dividend_json).collect());
-    add_uploads(&books, &lists, &mut notes).await?;
+    add_uploads(&books, &[dividends, lists].concat(), &mut notes).await?;
     if let Some(terms) = reader.cash_out_terms().await? {
         notes.add("cash_outs", cash_out::terms_in_words(&books, &terms));
     }
@@ -103,7 +111,7 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
 async fn add_uploads(books: &Books, paid: &[Payment], notes: &mut Notes) -> anyhow::Result<()> {
     let mut unpaid = Vec::new();
     for Upload { order, rows, .. } in books.reader.uploads("").await? {
-        if let PaymentKind::List(list) = order.kind
+        if let Some(list) = order.kind.upload()
             && paid.iter().all(|it| it.order != order)
         {
             let words = format!("{}: {rows} of {} rows are uploaded", order.id, list.rows);
@@ -272,10 +280,21 @@ async fn is_theirs(reader: &Reader, identity: &Identity, who: &Who) -> anyhow::R
     Ok(reader.identity(who).await?.is_some_and(|it| it.number == identity.number))
 }
 
-fn dividend_json(Payment { order, paid, members, total_shares, height, .. }: &Payment) -> Value {
+/// What a line of a payout that has its rows listed begins with.
+fn noun(kind: PaymentKind) -> &'static str {
+    match kind.origin() {
+        Some(_) => "returned",
+        None if kind.is_dividend() => "dividend",
+        None => "list",
+    }
+}
+
+fn dividend_json(
+    payment @ Payment { order, paid, members, total_shares, height, .. }: &Payment,
+) -> Value {
     json!({
         "id": order.id, "amount": order.amount, "paid": paid, "members": members,
-        "total_shares": total_shares.to_string(), "height": height,
+        "total_shares": total_shares.to_string(), "height": height, "by_bank": payment.by_bank(),
     })
 }
 
@@ -283,7 +302,8 @@ fn dividend_json(Payment { order, paid, members, total_shares, height, .. }: &Pa
 type Parts = (usize, Vec<String>);
 
 async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<Parts> {
-    let (mut dividends, mut lists, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut dividends, mut lists, mut returns, mut unknown) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for StatementLine { dividend, row, is_unknown } in books.reader.statement(who).await? {
         unknown.extend(is_unknown.then(|| dividend.order.id.clone()));
         let Some(row) = row else { continue };
@@ -306,14 +326,21 @@ async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::R
             rest += &format!(": {}", books.coins(*paid));
         }
         let mut line = json!({
-            "address": address, "amount": row.gross(), "withheld": withheld, "retained": retained,
-            "paid": paid,
+            "address": (!row.is_by_bank()).then_some(address), "amount": row.gross(), "withheld": withheld, "retained": retained,
+            "paid": paid, "by_bank": row.is_by_bank(),
         });
+        let address =
+            if row.is_by_bank() { "the bank account".into() } else { address.to_string() };
         let Some(terms) = dividend.order.kind.terms() else {
             let remark = if note.is_empty() { note.clone() } else { format!(" ({note})") };
-            notes.text.add("list", format_args!("{id}: {part}{rest} to {address}{remark}"));
-            (line["list"], line["note"]) = (dividend_json(&dividend), json!(note));
-            lists.push(line);
+            let noun = noun(dividend.order.kind);
+            notes.text.add(noun, format_args!("{id}: {part}{rest} to {address}{remark}"));
+            (line[noun], line["note"]) = (dividend_json(&dividend), json!(note));
+            match noun {
+                "list" => lists.push(line),
+                "dividend" => dividends.push(line),
+                _ => returns.push(line),
+            }
             continue;
         };
         let (whole, total) = (books.coins(dividend.order.amount), dividend.total_shares);
@@ -326,7 +353,11 @@ async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::R
         dividends.push(line);
     }
     let count = dividends.len() + lists.len();
-    notes.json.extend([("dividends".into(), dividends.into()), ("lists".into(), lists.into())]);
+    notes.json.extend([
+        ("dividends".into(), dividends.into()),
+        ("lists".into(), lists.into()),
+        ("returns".into(), returns.into()),
+    ]);
     Ok((count, unknown))
 }
 

@@ -5,7 +5,7 @@
 use std::io::{self, ErrorKind};
 
 use anyhow::Context;
-use marrowgate_treasury::{Dividend, DividendRow, Order, Payment, PaymentKind};
+use marrowgate_treasury::{Dividend, DividendRow, Order, Payment, paid_to};
 
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
@@ -29,7 +29,7 @@ pub(super) async fn export(Export { read, id }: Export, global: &Global) -> anyh
     let books = read.open(global).await?;
     let mut notes = Notes::default();
     if let Some(Payment { order, .. }) = books.reader.payment(&id).await?
-        && let PaymentKind::List(list) = order.kind
+        && let Some(list) = order.kind.list()
     {
         notes.add("order", pay::summarise(&order, books.params.decimals));
         return list_rows::print(&books, (&order, list), true, notes, global).await;
@@ -44,11 +44,9 @@ pub(super) async fn print_to_pay(
     notes: Notes,
     global: &Global,
 ) -> anyhow::Result<()> {
-    match order.kind {
-        PaymentKind::List(list) => {
-            list_rows::print(books, (order, list), false, notes, global).await
-        }
-        _ => print(&books.reader.dry_run(order).await?, notes, books, global),
+    match order.kind.list() {
+        Some(list) => list_rows::print(books, (order, list), false, notes, global).await,
+        None => print(&books.reader.dry_run(order).await?, notes, books, global),
     }
 }
 
@@ -75,7 +73,7 @@ pub(super) fn print(
         let mut table = Stream::new(&FIELDS[..fields], decimals, global);
         let printed =
             dividend.rows().try_for_each(|DividendRow { id, address, shares, portion }| {
-                let (address, shares) = (address.to_string(), shares.to_string());
+                let (address, shares) = (paid_to(address), shares.to_string());
                 let [id, address, shares] = [id, &address, &shares].map(Cell::Text);
                 let [amount, withheld, paid] =
                     [portion.paid + portion.withheld, portion.withheld, portion.paid]

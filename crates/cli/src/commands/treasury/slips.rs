@@ -19,8 +19,8 @@ pub(super) async fn warning(
     order: &Order,
 ) -> anyhow::Result<Option<String>> {
     // The hash would miss the same file once any of its members has been moved.
-    let figures = |order: &Order| match order.kind {
-        PaymentKind::List(List { rows, withheld, retained, .. }) => {
+    let figures = |order: &Order| match order.kind.list() {
+        Some(List { rows, withheld, retained, .. }) if order.kind.origin().is_none() => {
             Some((rows, order.amount, withheld, retained))
         }
         _ => None,

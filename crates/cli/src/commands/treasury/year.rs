@@ -4,7 +4,7 @@ use anyhow::{bail, ensure};
 use marrowgate_client::api::{Change, ErrorCode, INDEX_LAGS, Level};
 use marrowgate_treasury::books::{self, Booked, Period};
 use marrowgate_treasury::totals::{self, MemberTotals};
-use marrowgate_treasury::{Ahead, Error, PaymentKind, Reader};
+use marrowgate_treasury::{Ahead, Error, Reader};
 use marrowgate_types::{Address, Amount};
 
 use super::books::Books;
@@ -68,6 +68,11 @@ pub(super) async fn books(args: Args, global: &Global) -> anyhow::Result<()> {
         ("retained", particulars().map(|it| it.retained).sum()),
         ("tax_pot", books.pots[1][0]),
         ("equity_pot", books.pots[1][1]),
+        (
+            "by_bank",
+            books.lines.iter().filter_map(|it| Some(it.booked.as_ref()?.payment.by_bank())).sum(),
+        ),
+        ("bank_pots", books.pots[1][2]),
     ] {
         notes.add_money(name, amount, params.decimals);
     }
@@ -92,7 +97,7 @@ async fn settled_payouts(reader: &Reader, period: Period) -> anyhow::Result<Vec<
     let mut unfinished = None;
     if let Some(call) = running.find(|it| it.contract == reader.treasury().fund)
         && let Some(order) = Ahead::read(&latest).await?.running.map(|it| it.order)
-        && order.kind.has_rows()
+        && totals::is_income(order.kind)
         && period.range().contains(&client.block(call.started_height).await?.time)
     {
         unfinished = Some(order.id);
@@ -113,10 +118,9 @@ pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
     let (books, period) = args.open(global).await?;
     let Books { reader, params, .. } = &books;
     let payments = settled_payouts(reader, period).await?;
-    let row_counts = payments.iter().map(|it| match it.payment.order.kind {
-        PaymentKind::List(list) => list.rows,
-        _ => it.payment.members,
-    });
+    let row_counts = payments
+        .iter()
+        .map(|it| it.payment.order.kind.list().map_or(it.payment.members, |list| list.rows));
     let (mut totals, mut progress, mut read, all) =
         (MemberTotals::default(), Progress::new(), 0, row_counts.sum());
     for booked in &payments {
@@ -142,7 +146,7 @@ pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
     notes.json.insert("payments".into(), names.into());
     notes.add("members", members).add_money(
         "paid",
-        payments.iter().map(|it| it.payment.paid).sum(),
+        payments.iter().map(|it| it.payment.received()).sum(),
         params.decimals,
     );
     super::pot::describe(&books, &mut notes).await?;

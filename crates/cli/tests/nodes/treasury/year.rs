@@ -69,8 +69,14 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
     let (totals, _) = office.text(&format!("treasury totals {dates}"));
     let slip = |id| totals.lines().find(|line| line.starts_with(id)).unwrap().splitn(3, ',').last();
     assert_eq!(totals.lines().count(), 5);
-    assert_eq!(slip("m00001,"), Some("50.000000,10.000000,4.000000,36.000000"));
-    assert_eq!(slip("m2,"), Some("61.000000,15.000000,0.000000,46.000000"));
+    assert_eq!(
+        slip("m00001,"),
+        Some("50.000000,10.000000,4.000000,36.000000,40.000000,10.000000,10.000000,0.000000")
+    );
+    assert_eq!(
+        slip("m2,"),
+        Some("61.000000,15.000000,0.000000,46.000000,60.000000,15.000000,1.000000,0.000000")
+    );
 
     let audit = format!(
         "audit --genesis genesis.json --api {} --books books.csv --totals totals.csv",
@@ -83,6 +89,9 @@ fn the_books_reconcile_and_an_auditor_finds_any_change_to_them_or_to_the_totals(
     };
     let out = audit(&books, &totals).out;
     assert!(out.contains("totals.csv agrees with the chain"));
+    let as_released =
+        totals.lines().map(|it| Vec::from_iter(it.split(',').take(6)).join(",") + "\n");
+    assert!(audit(&books, &String::from_iter(as_released)).out.contains("totals.csv agrees"));
     let list = out.lines().find(|line| line.contains("\"refund\"")).unwrap();
     assert!(list.starts_with("list") && list.contains("to 2 members; every listed"), "{list}");
     let without =

@@ -73,7 +73,7 @@ impl Story {
     /// Fills a pot, or takes out of it about what it holds.
     fn use_a_pot(&mut self) -> Checked {
         let pot = *Pot::FIXED.choose(&mut self.rng).unwrap();
-        let held = self.world.model.fund.pots[pot as usize].0;
+        let held = self.world.model.fund.pots[usize::from(pot == Pot::Equity)].0;
         let kinds = [
             PaymentKind::Earmark { into: pot },
             PaymentKind::Draw { from: pot, to: STAFF[0] },

@@ -1,0 +1,100 @@
+//! `bank files` and `bank put-back`: what follows from a payout's record.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use marrowgate_client::api::Level;
+use marrowgate_treasury::bank::{self, WrittenFile};
+use marrowgate_treasury::{Banked, PaymentKind};
+use marrowgate_types::Address;
+use serde_json::json;
+
+use super::bank_payout::{self, Novelties};
+use super::books::Books;
+use super::desk::SendArgs;
+use super::notes::Notes;
+use super::pay::Title;
+use crate::Global;
+use crate::send::connect;
+
+#[derive(clap::Args)]
+pub(super) struct Files {
+    /// The treasury's address
+    treasury: Address,
+    /// The name of the dividend, the list or the returns
+    #[arg(long, value_name = "NAME")]
+    id: String,
+    /// The folder to write into
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(super) struct PutBack {
+    #[command(flatten)]
+    send: SendArgs,
+    /// The name of the payout that the restore has lost
+    #[arg(long, value_name = "NAME")]
+    id: String,
+    /// Each id means the same person as when it was paid, even if they have another number now
+    #[arg(long)]
+    by_ids: bool,
+    #[command(flatten)]
+    title: Title,
+    #[command(flatten)]
+    novelties: Novelties,
+}
+
+pub(super) async fn files(
+    Files { treasury, id, out }: Files,
+    global: &Global,
+) -> anyhow::Result<()> {
+    let books = Books::open(connect(global).await?.at(Level::Final), treasury).await?;
+    let records = bank_payout::records(&books, global).await?;
+    let files = bank::write_files(&books.reader, &records, &id, &out).await;
+    let (files, mut notes) = (files.context("not all files were written")?, Notes::default());
+    for WrittenFile { id, path, rows, total, returned } in &files {
+        let sums = format!("{rows} payments, {}", books.coins(*total));
+        match (path, returned) {
+            (None, _) => {
+                notes.text.add("left out", format_args!("{id}: all its payments have come back"))
+            }
+            (Some(path), 0) => notes.text.add("file", format_args!("{}: {sums}", path.display())),
+            (Some(path), _) => notes.text.add(
+                "file",
+                format_args!(
+                    "{}: {sums}. Do NOT send it again: {returned} have come back",
+                    path.display()
+                ),
+            ),
+        };
+    }
+    let in_json = files.iter().map(|it| {
+        json!({
+            "path": it.path.as_ref().map(|it| it.to_string_lossy()), "message_id": it.id.to_string(),
+            "payments": it.rows, "total": it.total, "returned": it.returned,
+        })
+    });
+    notes.json.insert("files".into(), in_json.collect());
+    notes.add("payments", files.iter().map(|it| it.rows).sum::<u64>());
+    notes.add_money("total", files.iter().map(|it| it.total).sum(), books.params.decimals);
+    notes.text.add(
+        "",
+        "upload each file only once: only the bank can stop a second copy from being paid",
+    );
+    notes.print(global)
+}
+
+pub(super) async fn put_back(args: PutBack, global: &Global) -> anyhow::Result<()> {
+    let desk = args.send.open(global).await?;
+    let fund = &desk.books.reader;
+    if let Some(paid) = fund.payment(&args.id).await?
+        && matches!(paid.order.kind, PaymentKind::Banked(Banked { is_put_back: true, .. }))
+    {
+        return desk.report_paid(paid).await;
+    }
+    let records = bank_payout::records(&desk.books, global).await?;
+    let (record, payout) =
+        bank::put_back(fund, &records, &args.id, args.by_ids).await.context("nothing was sent")?;
+    bank_payout::put(&desk, (&payout, Some((&record, args.novelties))), &args.title).await
+}

@@ -1,0 +1,426 @@
+//! `--bank`: proposing and approving a payout that the bank pays a part of.
+
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::bank::{
+    self, Account, BankError, Comparison, Details, Entry, Format, Instruction, MAX_FILE_ROWS,
+    Novelty, Payout, Record, Records, Request, Rows,
+};
+use marrowgate_treasury::sheet::{LineSpan, Source};
+use marrowgate_treasury::{
+    Ahead, Banked, Error, Fate, Order, Part, PaymentKind, Row, SharedIds, check_new_name,
+};
+
+use super::bank_export::{parse_day, require_near};
+use super::books::Books;
+use super::desk::{Desk, SendArgs};
+use super::list::{self, MAX_OVERTAKEN, OVERTAKEN};
+use super::notes::Notes;
+use super::pay::{self, Asked, Title};
+use super::stream::{Cell, Stream};
+use crate::Global;
+use crate::send::parse_coins;
+
+const USUAL_FOLDER: &str = "bank-records";
+const HEADINGS: [&str; 6] = ["member", "paid", "account", "name", "iban", "bic"];
+
+/// What an approver says of a payout's accounts.
+#[derive(clap::Args, Clone, Copy)]
+#[command(next_help_heading = "Paying by bank")]
+pub(super) struct Novelties {
+    /// How many of the bank accounts are of members who had none in an earlier payout, by your own records
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    new: u64,
+    /// How many have another name, IBAN or BIC than their member's last
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    changed: u64,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Paying by bank")]
+pub(super) struct BankArgs {
+    /// Pay the members in this file by bank, and the rest in coins. It is CSV or .xlsx with the columns member,
+    /// name, iban and optionally bic, and stays on this machine
+    #[arg(long, value_name = "DETAILS", requires_all = ["bank_rows", "payer", "iban"])]
+    bank: Option<PathBuf>,
+    /// How many of its rows have an account, by your own records
+    #[arg(long, value_name = "N", requires = "bank")]
+    bank_rows: Option<u64>,
+    /// The cooperative's name, as its bank has it
+    #[arg(long, value_name = "NAME", requires = "bank")]
+    payer: Option<String>,
+    /// The cooperative's account, from which the bank pays
+    #[arg(long, requires = "bank")]
+    iban: Option<String>,
+    /// The code of its bank
+    #[arg(long, requires = "bank")]
+    bic: Option<String>,
+    #[command(flatten)]
+    novelties: Novelties,
+    /// What a coin is worth one unit of [default: that of cash-outs, or EUR for an --iban in the euro area]
+    #[arg(long, value_name = "CODE", requires = "bank")]
+    currency: Option<String>,
+    /// The day on which the bank should pay, such as 2027-05-31 [default: that of the proposal]
+    #[arg(long, value_name = "DAY", value_parser = parse_day, requires = "bank")]
+    date: Option<String>,
+    /// The most payments in one of the bank's files [default: 100000]
+    #[arg(long, value_name = "N", requires = "bank", value_parser = clap::value_parser!(u64).range(1..=MAX_FILE_ROWS))]
+    file_rows: Option<u64>,
+    /// The greatest sum of one file, if your bank has set one
+    #[arg(long, value_name = "COINS", requires = "bank")]
+    file_total: Option<String>,
+    /// Write the older pain.001.001.03 [default: pain.001.001.09]
+    #[arg(long, requires = "bank")]
+    version_3: bool,
+    /// The cooperative's street and number. SEPA needs its address for an account outside the EEA
+    #[arg(long, requires_all = ["bank", "postcode", "town", "country"])]
+    street: Option<String>,
+    /// Its postcode
+    #[arg(long, requires = "street")]
+    postcode: Option<String>,
+    /// Its town
+    #[arg(long, requires = "street")]
+    town: Option<String>,
+    /// Its country, such as DE
+    #[arg(long, requires = "street", value_name = "CODE")]
+    country: Option<String>,
+    /// The heading of the details' column of ids, if it is not "member"
+    #[arg(long, value_name = "HEADING", requires = "bank")]
+    bank_member_column: Option<String>,
+    /// The heading of the column of account holders, if it is not "name"
+    #[arg(long, value_name = "HEADING", requires = "bank")]
+    name_column: Option<String>,
+    /// The heading of the column of accounts, if it is not "iban"
+    #[arg(long, value_name = "HEADING", requires = "bank")]
+    iban_column: Option<String>,
+    /// The heading of the column of banks, if it is not "bic"
+    #[arg(long, value_name = "HEADING", requires = "bank")]
+    bic_column: Option<String>,
+    /// The details' worksheet, if several have the columns
+    #[arg(long, value_name = "NAME", requires = "bank")]
+    bank_worksheet: Option<String>,
+    /// Leave out the details on these lines: 7,9-11
+    #[arg(long, value_name = "LINES", value_delimiter = ',', requires = "bank")]
+    bank_skip_rows: Vec<LineSpan>,
+}
+
+/// What a command that pays members has been asked, beside their amounts.
+#[derive(Clone, Copy)]
+pub(super) struct Proposing<'a> {
+    pub(super) send: &'a SendArgs,
+    pub(super) id: &'a str,
+    pub(super) title: &'a Title,
+    pub(super) shared: SharedIds,
+    pub(super) is_dry: bool,
+    /// The file of a list's rows.
+    pub(super) list: Option<&'a Path>,
+}
+
+/// This officer's records of a treasury.
+pub(super) async fn records(books: &Books, global: &Global) -> anyhow::Result<Records> {
+    let first = global.bank_records.get().cloned().unwrap_or_else(|| USUAL_FOLDER.into());
+    let second = marrowgate_disk::user_state_folder()
+        .map_or(first.clone(), |it| it.join("marrowgate-bank-records"));
+    let (chain, fund) = (books.client.chain_id().await?, books.reader.treasury().fund);
+    Ok(Records::new([first, second], chain, fund, books.params.decimals))
+}
+
+/// Stops if the chain lacks a payout that the bank may have paid, unless `order` is that one.
+pub(super) async fn require_none_lost(
+    books: &Books,
+    order: Option<&Order>,
+    global: &Global,
+) -> anyhow::Result<()> {
+    let checked = records(books, global).await?.require_none_lost(&books.reader, order).await;
+    checked.context("nothing was sent")
+}
+
+impl BankArgs {
+    pub(super) fn is_given(&self) -> bool {
+        self.bank.is_some()
+    }
+
+    pub(super) async fn instruction(&self, books: &Books) -> anyhow::Result<Instruction> {
+        let has_pots = books.reader.pots().await?.is_some();
+        ensure!(
+            has_pots,
+            "nothing was sent: a treasury pays by bank only once the chain has moved to rules 6"
+        );
+        let text = |option: &Option<String>| option.clone().unwrap_or_default();
+        let address = [&self.street, &self.postcode, &self.town, &self.country].map(text);
+        let address = self.street.is_some().then_some(address);
+        let format = Format::Pain001 { is_third_version: self.version_3, address };
+        let payer = format.account(&text(&self.payer), &text(&self.iban), &text(&self.bic));
+        let payer = payer.context("nothing was sent, because of --payer, --iban or --bic")?;
+        let offered = books.reader.cash_out_terms().await?.map(|it| it.currency);
+        let currency =
+            self.currency.clone().or(offered).or(bank::usual_currency(&payer).map(String::from));
+        let currency = currency
+            .context("nothing was sent: say what a coin is worth one of, as with --currency CHF")?;
+        let instruction = Instruction {
+            format,
+            payer,
+            currency: currency.to_uppercase(),
+            decimals: books.params.decimals,
+            day: self.date.clone(),
+            most_rows: self.file_rows.unwrap_or(100_000),
+            most_total: self
+                .file_total
+                .as_ref()
+                .map(|it| parse_coins(it, &books.params))
+                .transpose()?,
+        };
+        let is_known = instruction.step().is_ok();
+        ensure!(
+            is_known,
+            "nothing was sent: no currency in use has the code {currency:?}. Give one such as EUR"
+        );
+        Ok(instruction)
+    }
+
+    fn details(&self, path: &Path, format: &Format) -> anyhow::Result<Details> {
+        let headings =
+            [&self.bank_member_column, &self.name_column, &self.iban_column, &self.bic_column];
+        let read = |source: Source<'_>| {
+            let (source, rows) =
+                (source.skipping(&self.bank_skip_rows), self.bank_rows.unwrap_or(0));
+            Details::read(source, headings.map(Option::as_deref), format, rows)
+        };
+        Source::with_file(path, self.bank_worksheet.as_deref(), read)
+            .with_context(|| format!("cannot read {}", path.display()))?
+            .with_context(|| format!("nothing was sent, because of {}", path.display()))
+    }
+
+    /// Proposes and approves the payout of these `rows`, or goes on with it if the same was asked before.
+    pub(super) async fn propose(
+        &self,
+        books: &Books,
+        (asked, rows): (Proposing<'_>, Rows<'_>),
+        instruction: &Instruction,
+        global: &Global,
+    ) -> anyhow::Result<()> {
+        let (Proposing { id, shared, .. }, fund) = (asked, &books.reader);
+        if let Err(why) = check_new_name(id) {
+            bail!("nothing was sent: the id {why}. Put any other words in --title");
+        }
+        let desk = if asked.is_dry { None } else { Some(asked.send.open(global).await?) };
+        let path = self.bank.as_deref().context("--bank is missing")?;
+        let (records, details) =
+            (records(books, global).await?, self.details(path, &instruction.format)?);
+        let request = Request { id, rows, details: &details, instruction };
+        let mut earlier = None;
+        for (order, record) in
+            request.made_before(fund, &records).await.context("nothing was sent")?
+        {
+            let (proposal, _) = fund.proposal_of(&order).await?;
+            if earlier.is_none() && fund.recorded_fate(Part::Fund, proposal).await? != Fate::Revoked
+            {
+                earlier = Some((order, record));
+            }
+        }
+        if let Some(paid) = fund.payment(id).await? {
+            let is_own = earlier.is_some_and(|it| it.0 == paid.order);
+            ensure!(is_own, "nothing was sent: {}", Error::PaidOtherwise(id.into()));
+            let desk = desk
+                .with_context(|| format!("{id:?} was already paid: use a new id to pay again"))?;
+            return desk.report_paid(paid).await;
+        }
+        require_none_lost(books, earlier.as_ref().map(|it| &it.0), global).await?;
+        if let Rows::Returns(returns) = rows {
+            returns.require_open(fund).await.context("nothing was sent")?;
+        }
+        let draft = async || {
+            instruction.day.iter().try_for_each(|day| require_near(day))?;
+            let holders = list::plan(books, path, "", details.ids(), shared).await?;
+            let list = match (rows, asked.list) {
+                (Rows::List(listed), Some(path)) => {
+                    Some(list::plan(books, path, "", listed, shared).await?)
+                }
+                _ => None,
+            };
+            let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+            request
+                .draft(fund, &records, (&holders, list.as_ref()), now_ms)
+                .await
+                .context("nothing was sent")
+        };
+        let (mut earlier, mut overtaken) = (earlier.map(|it| it.1), 0);
+        loop {
+            let attempt = async {
+                let record = match earlier.take() {
+                    Some(record) => record,
+                    None => draft().await?,
+                };
+                let payout = Payout::of(fund, &record).await?;
+                match &desk {
+                    Some(desk) => {
+                        put(desk, (&payout, Some((&record, self.novelties))), asked.title).await
+                    }
+                    None => report_dry_run(books, (&payout, &record), &records, global).await,
+                }
+            };
+            match attempt.await {
+                Err(error) if is_overtaken(&error) && overtaken < MAX_OVERTAKEN => {
+                    eprintln!("the register has just changed, so the members are looked up again");
+                    overtaken += 1;
+                }
+                ended => return ended,
+            }
+        }
+    }
+}
+
+fn is_overtaken(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(BankError::Treasury(Error::KeepsChanging)))
+        || format!("{error:#}").contains(OVERTAKEN)
+}
+
+/// Uploads and approves `payout`. If it has a record, that is first checked by what this officer says, and kept.
+pub(super) async fn put(
+    desk: &Desk<'_>,
+    (payout, sealed): (&Payout, Option<(&Record, Novelties)>),
+    title: &Title,
+) -> anyhow::Result<()> {
+    let Desk { books, global, .. } = desk;
+    let plan = payout.plan(books.client.params().await?.first_run_units())?;
+    require_none_lost(books, Some(plan.order()), global).await?;
+    if let Some((record, novelties)) = sealed {
+        let records = records(books, global).await?;
+        novelties.accept(books, &records, record).await?;
+    }
+    list::upload(desk, &plan).await?;
+    desk.pay(plan.order(), pay::approval(books, plan.order(), Asked::Anew(title)).await?).await
+}
+
+impl Novelties {
+    /// Keeps `record`, unless it has other counts than these.
+    async fn accept(self, books: &Books, records: &Records, record: &Record) -> anyhow::Result<()> {
+        let (comparison, mut notes) =
+            (Comparison::of(&books.reader, records, record).await?, Notes::default());
+        describe(record, &comparison, &mut notes);
+        let accepted =
+            comparison.require([self.new, self.changed]).and_then(|()| records.keep(record));
+        if accepted.is_ok() {
+            notes.text.add_each(
+                "record",
+                records.paths(&record.header().id, record.seal()).iter().map(|it| it.display()),
+            );
+        }
+        eprintln!("{}", notes.text);
+        accepted.context("nothing was sent")
+    }
+
+    /// Stops unless this officer can approve the bank's part of another's `order`.
+    pub(super) async fn check(
+        self,
+        books: &Books,
+        order: &Order,
+        global: &Global,
+    ) -> anyhow::Result<()> {
+        require_none_lost(books, Some(order), global).await?;
+        let (records, record) = verified(books, order, global).await?;
+        self.accept(books, &records, &record).await
+    }
+}
+
+async fn verified(
+    books: &Books,
+    order: &Order,
+    global: &Global,
+) -> anyhow::Result<(Records, Record)> {
+    let (records, seal) =
+        (records(books, global).await?, order.kind.bank().unwrap_or_default().seal);
+    let record = records.open(&order.id, seal).context("nothing was sent")?;
+    bank::verify(&books.reader, order, &record).await.context("nothing was sent")?;
+    Ok((records, record))
+}
+
+/// Notes what the chain does not show of a payout.
+fn describe(
+    record: &Record,
+    Comparison { counts: [new, changed], unseen, .. }: &Comparison,
+    notes: &mut Notes,
+) {
+    let Instruction { payer: Account { name, number, .. }, currency, day, .. } =
+        &record.header().instruction;
+    notes.add("payer", format!("{name:?}, {number}")).add("currency", &**currency);
+    notes.add("date", day.as_deref().unwrap_or("that of the proposal"));
+    notes.add("new", *new).add("changed", *changed);
+    if !unseen.is_empty() {
+        let words =
+            format!("the records of {unseen:?} are not here, so their accounts may count as new");
+        notes.add("warning", words);
+    }
+}
+
+fn add_row(table: &mut Stream<'_>, entry: &Entry, comparison: &Comparison) -> anyhow::Result<()> {
+    let texts =
+        entry.account.as_ref().map_or(["coins", "", "", ""], |Account { name, number, bank }| {
+            let novelty = match comparison.novelty(entry.number) {
+                Novelty::New => "new",
+                Novelty::Changed => "changed",
+                Novelty::Known => "known",
+            };
+            [novelty, name, number, bank]
+        });
+    let [novelty, name, number, bank] = texts.map(Cell::Text);
+    table.add(&[Cell::Text(&entry.id), Cell::Money(entry.paid), novelty, name, number, bank])
+}
+
+async fn report_dry_run(
+    books: &Books,
+    (payout, record): (&Payout, &Record),
+    records: &Records,
+    global: &Global,
+) -> anyhow::Result<()> {
+    let (plan, decimals) = (payout.plan(books.params.first_run_units())?, books.params.decimals);
+    let (comparison, mut notes) =
+        (Comparison::of(&books.reader, records, record).await?, Notes::default());
+    let bank = plan.order().kind.bank().unwrap_or_default();
+    notes.add("bank_rows", bank.rows).add_money("by_bank", bank.total, decimals);
+    describe(record, &comparison, &mut notes);
+    let obstacle =
+        pay::shortfall(books, &Ahead::read(&books.reader).await?, plan.order()).map(|it| it.1);
+    notes.json.insert("obstacles".into(), Vec::from_iter(obstacle.clone()).into());
+    let mut table = Stream::new(&HEADINGS, decimals, global);
+    let printed = record.entries().try_for_each(|entry| add_row(&mut table, &entry?, &comparison));
+    table.finish(printed.map(|()| notes), global)?;
+    obstacle.map_or(Ok(()), |why| bail!("it would not happen: {why}"))
+}
+
+/// Prints the rows that a proposed `order` would pay in coins, as the fund has them, and then the bank's.
+pub(super) async fn print_to_pay(
+    books: &Books,
+    order: &Order,
+    mut notes: Notes,
+    global: &Global,
+) -> anyhow::Result<()> {
+    let (records, record) = verified(books, order, global).await?;
+    let comparison = Comparison::of(&books.reader, &records, &record).await?;
+    describe(&record, &comparison, &mut notes);
+    let mut table = Stream::new(&HEADINGS, books.params.decimals, global);
+    let in_coins = |row: Row| match row.is_by_bank() {
+        true => Ok(()),
+        false => add_row(&mut table, &row.into(), &comparison),
+    };
+    let printed = books.reader.each_row(order, false, in_coins).await.and_then(|()| {
+        let mut by_bank =
+            record.entries().filter(|it| !it.as_ref().is_ok_and(|it| it.account.is_none()));
+        by_bank.try_for_each(|entry| add_row(&mut table, &entry?, &comparison))
+    });
+    table.finish(printed.map(|()| notes), global)
+}
+
+/// The bank's part of an order, after a comma.
+pub(super) fn in_words(kind: PaymentKind, decimals: u8) -> String {
+    let PaymentKind::Banked(Banked { bank, is_put_back, .. }) = kind else { return String::new() };
+    let restored = if is_put_back { ", PUT BACK after a restore" } else { "" };
+    match bank.rows {
+        0 => String::new(),
+        rows => {
+            format!(", {} of it by bank to {rows} members{restored}", bank.total.to_coins(decimals))
+        }
+    }
+}

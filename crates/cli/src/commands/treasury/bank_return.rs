@@ -1,0 +1,121 @@
+//! `bank return --of`: rows of a payout that the bank did not pay.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_treasury::bank::{Returned, Returns, Rows};
+use marrowgate_treasury::sheet::returns;
+use marrowgate_treasury::{SharedIds, check_new_name};
+
+use super::bank_payout::{self, BankArgs, Proposing};
+use super::books::Books;
+use super::desk::SendArgs;
+use super::notes::Notes;
+use super::pay::Title;
+use super::stream::{Cell, Stream};
+use super::table_file::{self, SkipRows};
+use crate::Global;
+
+#[derive(clap::Args)]
+pub(super) struct Return {
+    #[command(flatten)]
+    pub(super) send: SendArgs,
+    /// The end-to-end references, as the bank's statement gives them
+    #[arg(value_name = "REFERENCE", required_unless_present_any = ["references", "rejected"])]
+    pub(super) given: Vec<String>,
+    /// A name for this credit, such as that of the statement. No name is ever paid twice
+    #[arg(long, value_name = "NAME")]
+    pub(super) id: String,
+    #[command(flatten)]
+    pub(super) title: Title,
+    /// The dividend or the list whose payments these are [default: they are cash-outs]
+    #[arg(long, value_name = "NAME")]
+    pub(super) of: Option<String>,
+    /// A CSV or .xlsx file with a column `reference`, of returned payments only
+    #[arg(long, value_name = "FILE", requires = "of")]
+    references: Option<PathBuf>,
+    /// A file that the bank has rejected whole, by its name or its message id. Repeat it for each
+    #[arg(long, value_name = "FILE", requires = "of")]
+    rejected: Vec<String>,
+    /// How many payments have come back, by the bank's statement. Any other count is refused
+    #[arg(long, value_name = "N", requires = "of")]
+    rows: Option<usize>,
+    /// The heading of the column of references, if it is not "reference"
+    #[arg(long, value_name = "HEADING", requires = "references")]
+    reference_column: Option<String>,
+    /// The worksheet to read, if several have that column
+    #[arg(long, value_name = "NAME", requires = "references")]
+    worksheet: Option<String>,
+    #[command(flatten)]
+    skip: SkipRows,
+    /// An id in --bank that two members have had means the later of them
+    #[arg(long, requires = "bank")]
+    latest_holders: bool,
+    /// Send nothing. Print each member's amount
+    #[arg(long, requires = "of")]
+    dry_run: bool,
+    #[command(flatten)]
+    pub(super) bank: BankArgs,
+}
+
+impl Return {
+    fn returned(&self) -> anyhow::Result<Vec<Returned>> {
+        let given =
+            self.given.iter().map(|it| Returned::Row { reference: it.clone(), amount: None });
+        let mut all =
+            Vec::from_iter(given.chain(self.rejected.iter().cloned().map(Returned::File)));
+        if let Some(path) = &self.references {
+            all.extend(table_file::read(path, self.worksheet.as_deref(), |source| {
+                returns::read(source.skipping(&self.skip.lines), self.reference_column.as_deref())
+            })?);
+        }
+        Ok(all)
+    }
+}
+
+/// Credits what has come back of the payout `of`, or pays it by bank again.
+pub(super) async fn run(args: &Return, of: &str, global: &Global) -> anyhow::Result<()> {
+    let Return { send, id, title, bank, .. } = args;
+    if let Err(why) = check_new_name(id) {
+        bail!("nothing was sent: the id {why}. Put any other words in --title");
+    }
+    let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
+    let (fund, records) = (&books.reader, bank_payout::records(&books, global).await?);
+    if fund.payment(of).await?.is_none() {
+        bank_payout::require_none_lost(&books, None, global).await?;
+    }
+    let returns =
+        Returns::find(fund, &records, of, &args.returned()?).await.context("nothing was sent")?;
+    let count = returns.entries().count();
+    let stated = args.rows.unwrap_or(count);
+    ensure!(
+        stated == count,
+        "nothing was sent: you stated --rows {stated}, but {count} payments are named"
+    );
+    if bank.is_given() {
+        let shared = if args.latest_holders { SharedIds::PayLatest } else { SharedIds::Refuse };
+        let asked = Proposing { send, id, title, shared, is_dry: args.dry_run, list: None };
+        let instruction = bank.instruction(&books).await?;
+        return bank.propose(&books, (asked, Rows::Returns(&returns)), &instruction, global).await;
+    }
+    if !args.dry_run
+        && let Some(paid) = returns.credited_as(fund, id).await.context("nothing was sent")?
+    {
+        return send.open(global).await?.report_paid(paid).await;
+    }
+    returns.require_open(fund).await.context("nothing was sent")?;
+    if args.dry_run {
+        return print(&books, &returns, global);
+    }
+    bank_payout::put(&send.open(global).await?, (&returns.in_coins(id), None), title).await
+}
+
+fn print(books: &Books, returns: &Returns, global: &Global) -> anyhow::Result<()> {
+    let (decimals, mut notes) = (books.params.decimals, Notes::default());
+    notes.add("count", returns.entries().count()).add_money("total", returns.total(), decimals);
+    let mut table = Stream::new(&["reference", "member", "amount"], decimals, global);
+    let printed = returns.entries().try_for_each(|it| {
+        table.add(&[Cell::Text(&it.note), Cell::Text(&it.id), Cell::Money(it.paid)])
+    });
+    table.finish(printed.map(|()| notes), global)
+}

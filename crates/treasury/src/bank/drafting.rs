@@ -1,0 +1,188 @@
+//! Makes the record of a dividend, a list or returns, or finds the one that the same request made before.
+
+use std::collections::HashMap;
+
+use marrowgate_treasury_types::MAX_PAGE;
+use marrowgate_types::{Address, Amount, Hash, encode};
+
+use super::fund::numbers;
+use super::record::Draft;
+use super::{
+    BankError, Details, Entry, Fund, Header, Instruction, Record, Records, Result, Returns,
+};
+use crate::{
+    Digest, Due, Error, ListPlan, Listed, Order, Page, Payment, PaymentKind, Pot, Row, Terms,
+    Upload,
+};
+
+/// What a payout's members are due.
+#[derive(Clone, Copy)]
+pub enum Rows<'a> {
+    /// Their shares of an amount.
+    Dividend(Amount, Terms),
+    /// What a list gives them.
+    List(&'a Listed),
+    /// What the bank has returned.
+    Returns(&'a Returns),
+}
+
+/// All that a proposer asks for.
+#[allow(missing_docs, reason = "the types say it")]
+pub struct Request<'a> {
+    pub id: &'a str,
+    pub rows: Rows<'a>,
+    pub details: &'a Details,
+    pub instruction: &'a Instruction,
+}
+
+impl Request<'_> {
+    fn digest(&self) -> Digest {
+        let rows = match self.rows {
+            Rows::Dividend(amount, terms) => encode(&(0u8, amount, terms)),
+            Rows::List(listed) => encode(&(1u8, listed.digest())),
+            Rows::Returns(returns) => encode(&(2u8, Vec::from_iter(returns.references()))),
+        };
+        Hash::of(&encode(&(self.id, rows, self.details.digest, self.instruction))).0
+    }
+
+    /// The order and the record with which the same request was paid or else uploaded, the latest first. It
+    /// fails if its id has been paid on any other request.
+    pub async fn made_before(
+        &self,
+        fund: &impl Fund,
+        records: &Records,
+    ) -> Result<Vec<(Order, Record)>> {
+        let paid: Option<Payment> = fund.view("payment", &self.id).await?;
+        let mut uploads: Vec<Upload> = fund.view("uploads", &self.id).await?;
+        uploads.retain(|it| paid.as_ref().is_none_or(|paid| paid.order == it.order));
+        uploads.sort_by_key(|it| std::cmp::Reverse(it.time_ms));
+        let (digest, mut found) = (self.digest(), Vec::new());
+        for Upload { order, .. } in uploads {
+            match order.kind.bank().map(|it| records.open(self.id, it.seal)) {
+                Some(Ok(record)) if record.header().request == digest => {
+                    found.push((order, record))
+                }
+                Some(Err(error)) if paid.is_some() => return Err(error),
+                _ => {}
+            }
+        }
+        if paid.is_some() && found.is_empty() {
+            return Err(Error::PaidOtherwise(self.id.into()).into());
+        }
+        Ok(found)
+    }
+
+    /// A new record, which [`Records::keep`] has yet to save. `holders` is the plan of the details' ids, and
+    /// `list` that of a list's rows. It fails with [`Error::KeepsChanging`] if the register has changed since either.
+    pub async fn draft(
+        &self,
+        fund: &impl Fund,
+        records: &Records,
+        (holders, list): (&ListPlan<'_>, Option<&ListPlan<'_>>),
+        made_ms: u64,
+    ) -> Result<Record> {
+        if Pot::FIXED.iter().any(|it| it.name().eq_ignore_ascii_case(self.id)) {
+            return Err(BankError::PotsName(self.id.into()));
+        }
+        let (check, present) = (self.instruction.checker()?, holders.list().revision);
+        let (amount, due, revision) = match self.rows {
+            Rows::Dividend(amount, terms) => (amount, Due::Shares(terms), present),
+            Rows::List(listed) => (listed.total(), Due::Listed, present),
+            Rows::Returns(it) => (it.total(), Due::Returned(it.origin), it.revision),
+        };
+        let (id, request, instruction) = (self.id.into(), self.digest(), self.instruction.clone());
+        let mut header =
+            Header { salt: [0; 32], id, amount, due, revision, request, made_ms, instruction };
+        getrandom::fill(&mut header.salt).expect("the system has random numbers");
+        let mut draft = Draft::begin(records.drafts()?, header)?;
+        let mut add = |mut entry: Entry, position: Option<usize>| {
+            // A bank takes no payment of nothing.
+            if let Some(position) = position.filter(|_| entry.paid > Amount::ZERO) {
+                let account = self.details.account(position)?;
+                check(&entry.id, entry.paid, &account)?;
+                entry.account = Some(account);
+            }
+            draft.add(&entry)
+        };
+        let mut rest = holders.rows().map(|(position, _, row)| (row.address, position)).peekable();
+        let mut position_of = |address: Address| {
+            while rest.next_if(|it| it.0 < address).is_some() {}
+            rest.next_if(|it| it.0 == address).map(|it| it.1)
+        };
+        let mut add_by_address = |entry: Entry| {
+            let position = position_of(entry.address);
+            add(entry, position)
+        };
+        match (self.rows, list) {
+            (Rows::Dividend(amount, terms), _) => {
+                each_share(fund, (amount, terms), present, add_by_address).await?;
+            }
+            (Rows::List(_), list) => {
+                let list =
+                    list.filter(|it| it.list().revision == present).ok_or(Error::KeepsChanging)?;
+                let numbers = numbers(fund, present, list.rows().map(|it| it.2.address)).await?;
+                for ((_, id, row), number) in list.rows().zip(numbers) {
+                    add_by_address(Entry {
+                        address: row.address,
+                        number: number.ok_or(Error::KeepsChanging)?,
+                        id: id.into(),
+                        paid: row.paid().unwrap_or_default(),
+                        withheld: row.withheld,
+                        retained: row.retained,
+                        note: String::from_utf8_lossy(row.note).into(),
+                        account: None,
+                    })?;
+                }
+            }
+            // These rows have the addresses of an earlier day, so they meet the details by number.
+            (Rows::Returns(returns), _) => {
+                let mut positions =
+                    HashMap::<_, _>::from_iter(returns.entries().map(|it| (it.number, None)));
+                let numbers = numbers(fund, present, holders.rows().map(|it| it.2.address)).await?;
+                for ((position, ..), number) in holders.rows().zip(numbers) {
+                    if let Some(wanted) = number.and_then(|it| positions.get_mut(&it)) {
+                        *wanted = Some(position);
+                    }
+                }
+                returns.entries().try_for_each(|it| add(it.clone(), positions[&it.number]))?;
+            }
+        }
+        draft.finish()
+    }
+}
+
+/// Hands over each member's part of a dividend, in a register that must keep this `revision`.
+async fn each_share(
+    fund: &impl Fund,
+    (amount, terms): (Amount, Terms),
+    revision: u64,
+    mut visit: impl FnMut(Entry) -> Result<()>,
+) -> Result<()> {
+    // Nothing can be proposed without an id, so this has the present as its record date.
+    let order = Order { id: String::new(), kind: PaymentKind::dividend(terms), amount };
+    let mut from = Some(None::<Address>);
+    while let Some(first) = from {
+        let page: Page<Row> = fund.view("rows_to_pay", &(&order, first, Some(MAX_PAGE))).await?;
+        if page.revision != revision {
+            return Err(Error::KeepsChanging.into());
+        }
+        from = page.next.map(Some);
+        page.items.into_iter().try_for_each(|row| visit(row.into()))?;
+    }
+    Ok(())
+}
+
+impl From<Row> for Entry {
+    fn from(Row { member, amount: paid, withheld, retained, note, number }: Row) -> Self {
+        Self {
+            address: member.address,
+            number,
+            id: member.id,
+            paid,
+            withheld,
+            retained,
+            note,
+            account: None,
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Splits a record into the bank's files, and writes them.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use marrowgate_types::Amount;
+
+use super::error::at;
+use super::records::{make_folder, save};
+use super::returns::returned_rows;
+use super::{BankError, Credit, FileId, Fund, Record, Records, Result, fund, verify};
+
+/// One of a payout's files.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WrittenFile {
+    /// Its message id.
+    pub id: FileId,
+    /// Where it is. One whose payments have all come back is not written, since it must not be sent any more.
+    pub path: Option<PathBuf>,
+    /// How many payments it has.
+    pub rows: u64,
+    /// Their sum.
+    pub total: Amount,
+    /// How many of them have come back, and been credited or paid again.
+    pub returned: u64,
+}
+
+/// The payments of each file in turn.
+fn split(record: &Record) -> impl Iterator<Item = Result<(FileId, Vec<Credit>)>> {
+    let (instruction, mut file) =
+        (&record.header().instruction, FileId { seal: record.seal(), number: 0 });
+    let mut rest = record.bank_entries().peekable();
+    std::iter::from_fn(move || {
+        let (mut credits, mut total) = (Vec::new(), Amount::ZERO);
+        while let Some(next) = rest.next_if(|next| match next {
+            Ok((.., it)) => {
+                credits.is_empty() || instruction.has_room(credits.len() as u64, total, it.paid)
+            }
+            Err(_) => true,
+        }) {
+            match next {
+                Ok((reference, account, entry)) => {
+                    total += entry.paid;
+                    credits.push(Credit { reference, amount: entry.paid, account });
+                }
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        file.number += 1;
+        (!credits.is_empty()).then_some(Ok((file, credits)))
+    })
+}
+
+fn span(credits: &[Credit]) -> RangeInclusive<u64> {
+    credits[0].reference.row..=credits[credits.len() - 1].reference.row
+}
+
+/// The rows of each file.
+pub(super) fn spans(record: &Record) -> Result<Vec<RangeInclusive<u64>>> {
+    split(record).map(|file| Ok(span(&file?.1))).collect()
+}
+
+/// Writes the files of the payout `id` into the folder `out`, with the same bytes every time. `fund` must show
+/// final blocks only.
+pub async fn write_files(
+    fund: &impl Fund,
+    records: &Records,
+    id: &str,
+    out: &Path,
+) -> Result<Vec<WrittenFile>> {
+    records.require_none_lost(fund, None).await?;
+    let (order, bank) = fund::paid(fund, id).await?;
+    let record = records.open(id, bank.seal)?;
+    verify(fund, &order, &record).await?;
+    let (header, returned) = (record.header(), returned_rows(fund, &order, &record).await?);
+    make_folder(out)?;
+    records.note_written(&record)?;
+    let write = |file: Result<(FileId, Vec<Credit>)>| {
+        let (file, credits) = file?;
+        let (rows, returned) =
+            (credits.len() as u64, returned.range(span(&credits)).count() as u64);
+        let name = format!("{id}-{file}.{}", header.instruction.format.extension());
+        let (path, mut bytes) = ((returned < rows).then(|| out.join(name)), Vec::new());
+        if let Some(path) = &path {
+            header.instruction.write(header, file, &credits, &mut bytes).map_err(at(path))?;
+            match fs::read(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    save(path, |out| out.write_all(&bytes))?
+                }
+                Err(error) => return Err(at(path)(error)),
+                Ok(earlier) if earlier != bytes => return Err(BankError::OtherFile(path.clone())),
+                Ok(_) => {}
+            }
+        }
+        Ok(WrittenFile {
+            id: file,
+            path,
+            rows,
+            total: credits.iter().map(|it| it.amount).sum(),
+            returned,
+        })
+    };
+    split(&record).map(write).collect()
+}
