@@ -190,10 +190,14 @@ impl File for FsFile {
             // The system's own guess can be megabytes.
             self.advise(WHOLE_FILE, Advice::Random);
         }
-        let start = offset / NEARBY_BYTES * NEARBY_BYTES;
-        let end = (offset + len as u64).next_multiple_of(NEARBY_BYTES);
-        self.advise(start..end, Advice::WillNeed);
+        self.ask_nearby(offset..offset + len as u64);
         self.read_at(offset, buffer)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn ask_nearby(&self, bytes: std::ops::Range<u64>) {
+        let start = bytes.start / NEARBY_BYTES * NEARBY_BYTES;
+        self.read_ahead(start..bytes.end.next_multiple_of(NEARBY_BYTES));
     }
 
     #[cfg(target_os = "linux")]

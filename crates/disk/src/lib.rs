@@ -123,6 +123,9 @@ pub trait File: Debug + Send + Sync {
         self.read_at(offset, buffer)
     }
 
+    /// Begins what [`Self::read_nearby`] would fetch for these bytes, and does not wait for it.
+    fn ask_nearby(&self, _bytes: Range<u64>) {}
+
     /// Says that these bytes are about to be read, so that one operation can fetch them all.
     fn read_ahead(&self, _bytes: Range<u64>) {}
 

@@ -200,6 +200,11 @@ impl RecordReader {
         Ok(record)
     }
 
+    /// See [`File::ask_nearby`].
+    pub fn ask_nearby(&self, at: Position) {
+        self.file.ask_nearby(at.offset..at.offset + at.stored_bytes());
+    }
+
     /// See [`File::read_ahead`].
     pub fn read_ahead(&self, bytes: Range<u64>) {
         self.file.read_ahead(bytes);

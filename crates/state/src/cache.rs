@@ -103,7 +103,12 @@ impl Cache {
             // Its children would go with it.
             Want::Written => !node.links().is_empty() || self.lent_bytes(dirty) > 0,
         };
-        node.kind() != Kind::Blob && (is_needed || self.bytes() < self.room_bytes(dirty) / 16 * 15)
+        node.kind() != Kind::Blob && (is_needed || self.has_room(dirty))
+    }
+
+    /// Whether it can take more chunks without evicting any.
+    pub(crate) fn has_room(&self, dirty: &Dirty) -> bool {
+        self.bytes() < self.room_bytes(dirty) / 16 * 15
     }
 
     /// Offers it a chunk that was read from the packs, and gives the copy that is to be used.

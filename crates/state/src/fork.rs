@@ -35,3 +35,9 @@ pub(crate) fn both<A, B: Send>(
     });
     (ours, theirs.expect("a scope waits for its work"))
 }
+
+/// Starts `work` on a thread of its own, unless the system refuses one.
+pub(crate) fn aside(name: &'static str, work: impl FnOnce() + Send + 'static) {
+    let pool = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| name.into()).build();
+    _ = pool.map(|pool| pool.spawn(work));
+}

@@ -51,6 +51,7 @@ mod sync;
 mod tree;
 mod trie;
 mod value;
+mod warm;
 
 pub use hold::Hold;
 use marrowgate_disk::DiskError;

@@ -220,9 +220,9 @@ impl Store {
         Ok(self.0.cache.offer(cell, node, want, &self.0.dirty))
     }
 
-    /// What [`Self::load_tree`] gives for each of `links`. Their misses of the processor's cache
-    /// overlap, and those that must be read from the packs are hashed side by side.
-    pub(crate) fn load_trees(&self, links: &[&Link]) -> Result<Vec<Node>> {
+    /// The chunk of each of `links`, unless anything about it is unusual. Their misses of the processor's cache
+    /// overlap, and those that must come from the packs are fetched and hashed side by side.
+    pub(crate) fn load_intact(&self, links: &[&Link]) -> Vec<Option<Node>> {
         let in_memory = |link: &&Link| {
             let cell = link.cell()?;
             let node = cell.node()?;
@@ -233,21 +233,30 @@ impl Store {
         links.iter().for_each(|link| link.warm_content());
         let mut nodes = Vec::from_iter(links.iter().map(in_memory));
         let absent = links.iter().zip(&mut nodes).filter(|(_, node)| node.is_none());
-        let read = Vec::from_iter(absent.filter_map(|(link, node)| {
-            let cell = link.cell()?;
-            Some((cell, node, self.0.packs.only_candidate(cell.known_hash())?))
+        let absent = Vec::from_iter(absent.filter_map(|(link, node)| Some((link.cell()?, node))));
+        let packs = &self.0.packs;
+        if absent.len() > 1 && packs.outgrow_memory() {
+            absent.iter().for_each(|(cell, _)| packs.ask_for(cell.known_hash()));
+        }
+        let read = Vec::from_iter(absent.into_iter().filter_map(|(cell, node)| {
+            Some((cell, node, packs.newest_candidate(cell.known_hash())?))
         }));
         let hashes = hash_each(&Vec::from_iter(read.iter().map(|(.., bytes)| &bytes[..])));
         for ((cell, node, bytes), hash) in read.into_iter().zip(hashes) {
             if hash == cell.known_hash() {
-                *node = Some(self.offer(cell, &bytes, Want::ByKey)?);
+                *node = self.offer(cell, &bytes, Want::ByKey).ok();
             }
         }
+        nodes
+    }
+
+    /// What [`Self::load_tree`] gives for each of `links`, but sooner.
+    pub(crate) fn load_trees(&self, links: &[&Link]) -> Result<Vec<Node>> {
         // Anything unusual, such as damage, is left to the plain way.
         let finish = |(link, node): (&&Link, Option<Node>)| {
             node.map_or_else(|| self.load_tree(link), of_tree)
         };
-        links.iter().zip(nodes).map(finish).collect()
+        links.iter().zip(self.load_intact(links)).map(finish).collect()
     }
 
     /// Has the cache give up the room that new dirty chunks have borrowed.

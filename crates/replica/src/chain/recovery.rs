@@ -118,6 +118,7 @@ pub(crate) fn recover(
     ledger.store().take_damage();
     reads.follow(&chain, config);
     reads.check()?;
+    chain.confirmed().state.tree().warm_up_aside();
     // A replay that ends at a gap is of no use, and would prune what is left of the checkpoint.
     let mut between = chain.confirmed().block.height.0 + 1
         ..=last_saved.as_ref().map_or(0, |it| it.block.height.0);

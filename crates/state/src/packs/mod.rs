@@ -17,6 +17,7 @@
 pub(crate) mod families;
 pub(crate) mod index;
 pub(crate) mod recover;
+pub(crate) mod stretches;
 mod survivors;
 pub(crate) mod writer;
 
@@ -115,6 +116,13 @@ impl Packs {
     pub(crate) fn only_candidate(&self, hash: Hash) -> Option<Vec<u8>> {
         allow_disk().ok()?;
         let [(entry, reader)] = &self.candidates(hash, None)[..] else { return None };
+        reader.read_nearby(entry.position()).ok()
+    }
+
+    /// The newest chunk with the tag of `hash`, if it is intact. The caller must hash it.
+    pub(crate) fn newest_candidate(&self, hash: Hash) -> Option<Vec<u8>> {
+        allow_disk().ok()?;
+        let (entry, reader) = self.candidates(hash, None).into_iter().next()?;
         reader.read_nearby(entry.position()).ok()
     }
 

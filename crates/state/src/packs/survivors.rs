@@ -5,11 +5,9 @@
 
 use std::time::Duration;
 
-use super::{Found, Packs, index::Entry, is_unreadable};
+use super::{Found, Packs, index::Entry, is_unreadable, stretches::STRETCH_BYTES};
 use crate::Result;
 
-/// The most that a cloud's disk counts as one operation.
-const STRETCH_BYTES: u32 = 256 << 10;
 /// Half of what a producer's disk must be able to do.
 const BYTES_PER_SECOND: u32 = 62 << 20;
 const OPERATIONS_PER_SECOND: u32 = 1_500;

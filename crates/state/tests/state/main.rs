@@ -12,4 +12,5 @@ mod prune;
 mod reader;
 mod skim;
 mod sync;
+mod warm;
 mod world;
