@@ -5,7 +5,7 @@ use std::cmp::Ordering::{Equal, Less};
 use super::{
     Totals,
     bucket::{self, Entry, Place},
-    compare, slot,
+    by_ascending_slot, compare, slot,
 };
 use crate::{MAX_VALUE_BYTES, Result, StateError, check_size, chunk::Kind, link::Link, node::Node};
 
@@ -46,12 +46,12 @@ impl<'a> Change<'a> {
     }
 }
 
-/// Sorted `changes`, grouped by their slot in a branch at `depth`.
+/// Sorted `changes` that share `depth` nibbles, grouped by their slot in a branch at that depth.
 pub(super) fn by_slot<'c>(
     changes: &'c [Change<'c>],
     depth: usize,
 ) -> impl Iterator<Item = (usize, &'c [Change<'c>])> {
-    super::by_slot(changes, move |change| slot(change.key(), depth))
+    by_ascending_slot(changes, move |change| slot(change.key(), depth))
 }
 
 /// A bucket after its changes, and the totals of its entries before and after. If the two are the

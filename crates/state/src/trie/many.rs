@@ -9,7 +9,7 @@ use super::{
     branch::Branch,
     bucket::{self, Entry},
     by_slot,
-    change::Change,
+    change::{self, Change},
     compare, slot,
 };
 use crate::{Result, Store, chunk::Kind, link::Link, node::Node};
@@ -26,7 +26,8 @@ pub(crate) fn find<K: AsRef<[u8]>>(
 ) -> Result<()> {
     let root = store.load_tree(root)?;
     for (keys, start) in keys.chunks(WINDOW_KEYS).zip((0..).step_by(WINDOW_KEYS)) {
-        descend(store, &root, keys, K::as_ref, |node, range| {
+        let part = |keys, depth| by_slot(keys, move |key: &K| slot(key.as_ref(), depth));
+        descend(store, &root, keys, part, |node, range| {
             if node.kind() == Kind::Bucket {
                 let start = start + range.start;
                 search(node, &keys[range], |at, entry| visit(start + at, entry));
@@ -39,15 +40,17 @@ pub(crate) fn find<K: AsRef<[u8]>>(
 /// Fetches what `changes` will copy: the chunks on their paths, and the cells of those chunks' children.
 pub(super) fn warm(store: &Store, root: &Node, changes: &[Change<'_>]) -> Result<()> {
     let warm = |node: &Node, _| node.links().iter().for_each(Link::warm);
-    descend(store, root, changes, |change| change.key(), warm)
+    // A key that strays from a branch's prefix may be led astray, which only fetches less.
+    descend(store, root, changes, change::by_slot, warm)
 }
 
-/// Shows `visit` each chunk that the keys of `items` pass, with the items that have come to it.
-fn descend<T>(
+/// Shows `visit` each chunk that `items` pass, with the items that have come to it. `part` groups
+/// them by their slots at a depth.
+fn descend<'i, T, G: Iterator<Item = (usize, &'i [T])>>(
     store: &Store,
     root: &Node,
-    items: &[T],
-    key: impl Fn(&T) -> &[u8] + Copy,
+    items: &'i [T],
+    part: impl Fn(&'i [T], usize) -> G,
     mut visit: impl FnMut(&Node, Range<usize>),
 ) -> Result<()> {
     let (mut nodes, mut ranges) =
@@ -59,8 +62,7 @@ fn descend<T>(
             visit(node, range.clone());
             let Some(branch) = Branch::of(node) else { continue };
             let mut from = range.start;
-            let slot = |item: &T| slot(key(item), branch.depth);
-            for (slot, group) in by_slot(&items[range], slot) {
+            for (slot, group) in part(&items[range], branch.depth) {
                 if let Some(child) = branch.child(slot) {
                     links.push(child);
                     below.push(from..from + group.len());

@@ -27,8 +27,9 @@ const SLOTS: usize = 17;
 /// The most that a bucket of several entries weighs. It bounds what one write copies and rehashes.
 pub(crate) const BUCKET_WEIGHT: u64 = 4096;
 
-/// The least that an entry weighs, so that a bucket holds at most 32.
+/// The least that an entry weighs.
 const LEAST_WEIGHT: u64 = 128;
+const MOST_ENTRIES: usize = (BUCKET_WEIGHT / LEAST_WEIGHT) as usize;
 
 /// The size of a set of entries.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -71,6 +72,23 @@ fn by_slot<T>(
     slot: impl Fn(&T) -> usize + Copy,
 ) -> impl Iterator<Item = (usize, &[T])> {
     items.chunk_by(move |a, b| slot(a) == slot(b)).map(move |group| (slot(&group[0]), group))
+}
+
+/// The same for `items` whose slots ascend. It looks at few items of a long run.
+fn by_ascending_slot<T>(
+    mut items: &[T],
+    slot: impl Fn(&T) -> usize + Copy,
+) -> impl Iterator<Item = (usize, &[T])> {
+    std::iter::from_fn(move || {
+        let first = slot(items.first()?);
+        let mut known = 1;
+        while items.get(2 * known - 1).is_some_and(|item| slot(item) == first) {
+            known *= 2;
+        }
+        let unknown = &items[known..items.len().min(2 * known - 1)];
+        let len = known + unknown.partition_point(|item| slot(item) == first);
+        Some((first, items.split_off(..len)?))
+    })
 }
 
 /// The order of two keys. Whole words mostly decide it, without a call.

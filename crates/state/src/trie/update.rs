@@ -7,9 +7,10 @@
 //! building a new subtree recurses, in small frames, at most twice for each byte of a key.
 
 use super::{
-    SLOTS, Totals,
+    MOST_ENTRIES, SLOTS, Totals,
     branch::{self, Branch},
     bucket::{self, Entry},
+    by_ascending_slot,
     change::{Change, Spliced, by_slot, splice},
     in_place::MOST_LEVELS,
     many::{self, WINDOW_KEYS},
@@ -279,15 +280,18 @@ impl<'s> Updater<'s> {
 
     /// The subtree that holds just the sorted `entries`.
     fn build(&mut self, entries: &[Entry<'_>]) -> (Link, Totals) {
-        let totals = bucket::totals(entries.iter().copied());
+        // One more than a bucket holds is enough to tell.
+        let mut totals = bucket::totals(entries.iter().take(MOST_ENTRIES + 1).copied());
         let node = match entries {
             [] => return (Link::EMPTY, totals),
             [first, .., last] if !totals.fits_bucket() => {
                 let depth = shared_nibbles(first.key, last.key);
                 let (mut slots, mut children) = (0, Vec::with_capacity(SLOTS));
-                for group in entries.chunk_by(|a, b| slot(a.key, depth) == slot(b.key, depth)) {
-                    slots |= 1 << slot(group[0].key, depth);
-                    children.push(self.build(group).0);
+                totals = Totals::default();
+                for (slot, group) in by_ascending_slot(entries, |entry| slot(entry.key, depth)) {
+                    let (child, below) = self.build(group);
+                    (slots, totals) = (slots | 1 << slot, totals + below);
+                    children.push(child);
                 }
                 branch::pack(
                     first.key,
