@@ -74,9 +74,16 @@ pub(crate) struct Layers {
 }
 
 /// The account and the layer that a credit's key names.
+#[inline]
 pub(crate) fn parse_key(key: &[u8]) -> Result<(Address, [u8; 8])> {
     let parts = key.split_first_chunk().and_then(|(to, layer)| Some((*to, layer.try_into().ok()?)));
-    parts.map(|(to, layer)| (Address(to), layer)).ok_or(Fault::Corrupt("credit"))
+    let Some((to, layer)) = parts else { return Err(BAD_CREDIT) };
+    Ok((Address(to), layer))
+}
+
+#[inline]
+fn parse_amount(bytes: &[u8]) -> Result<Amount> {
+    bytes.try_into().map(|bytes| Amount(u128::from_le_bytes(bytes))).map_err(|_| BAD_CREDIT)
 }
 
 impl Layers {
@@ -107,8 +114,9 @@ impl Layers {
         for slice in credits.merged().chunks(SLICE_CREDITS) {
             let keys = Vec::from_iter(slice.iter().map(|&(to, _)| numbered(to, number)));
             self.credits.rewrite(keys.iter().map(|key| &key[..]), &|at, earlier, out| {
-                let earlier = earlier.map_or(Ok(Amount::ZERO), decode).ok()?;
-                (earlier + slice[at].1).serialize(out).ok()
+                let earlier = earlier.map_or(Ok(Amount::ZERO), parse_amount).ok()?;
+                out.extend_from_slice(&(earlier + slice[at].1).0.to_le_bytes());
+                Some(())
             })?;
         }
         let added = self.credits.len()? - before;
@@ -154,7 +162,7 @@ impl Layers {
         if self.header.published > 0 && self.taken.insert(address) {
             for entry in self.credits.range(&address.0, &[]) {
                 let (key, value) = entry?;
-                let stage = self.settle(&key)?;
+                let stage = self.settle(parse_key(&key)?.1, 1)?;
                 match stage {
                     Stage::Staged => self.passed += 1,
                     _ => self.spent.push(decode(&key)?),
@@ -205,16 +213,29 @@ impl Layers {
         let mut entries = self.credits.range(&[], &from);
         // Then a whole stretch of the tree goes, which need not be read a second time.
         let takes_all = self.header.staged == 0;
-        for _ in 0..count {
-            let Some((key, amount)) = entries.peek()? else { break };
-            let stage = self.settle(key)?;
-            if stage != Stage::Staged && !takes_all {
-                self.spent.push(decode(key)?);
+        let mut left = count;
+        published.reserve(left.min(SLICE_CREDITS as u64) as usize);
+        // A run of credits in one layer looks that up once.
+        while left > 0
+            && let Some((key, _)) = entries.peek()?
+        {
+            let (layer, before) = (parse_key(key)?.1, left);
+            let stage = self.rows.get(layer)?.ok_or(NO_LAYER)?.stage;
+            while left > 0
+                && let Some((key, amount)) = entries.peek()?
+                && let (to, its_layer) = parse_key(key)?
+                && its_layer == layer
+            {
+                if stage != Stage::Staged && !takes_all {
+                    self.spent.push(decode(key)?);
+                }
+                if stage == Stage::Published {
+                    published.push((to, parse_amount(amount)?));
+                }
+                entries.pass();
+                left -= 1;
             }
-            if stage == Stage::Published {
-                published.push((parse_key(key)?.0, decode(amount)?));
-            }
-            entries.pass();
+            self.settle(layer, before - left)?;
         }
         let next = entries.next().transpose()?.map(|(key, _)| key);
         if takes_all {
@@ -225,13 +246,14 @@ impl Layers {
         Ok(published)
     }
 
-    /// Gives a credit's stage. Unless it is staged, it is counted as gone, and the caller removes it.
-    fn settle(&mut self, key: &[u8]) -> Result<Stage> {
-        let row = self.rows.slot(parse_key(key)?.1)?;
+    /// Gives a layer's stage. Unless it is staged, `count` of its credits are counted as gone, and the
+    /// caller removes them.
+    fn settle(&mut self, layer: [u8; 8], count: u64) -> Result<Stage> {
+        let row = self.rows.slot(layer)?;
         let Layer { stage, credits } = row.ok_or(NO_LAYER)?;
         if stage != Stage::Staged {
-            *row = (credits > 1).then(|| Layer { stage, credits: credits - 1 });
-            *self.header.count(stage) -= 1;
+            *row = (credits > count).then(|| Layer { stage, credits: credits - count });
+            *self.header.count(stage) -= count;
         }
         Ok(stage)
     }
@@ -251,3 +273,4 @@ impl Layers {
 }
 
 const NO_LAYER: Fault = Fault::Corrupt("layer number");
+const BAD_CREDIT: Fault = Fault::Corrupt("credit");

@@ -37,6 +37,11 @@ pub(crate) fn among<T: Copy>(accounts: &Tree, new: &[(Address, T)]) -> Result<Ve
     Ok(namesakes)
 }
 
+/// Whether all addresses from the `first` to the `last` are members' accounts.
+pub(crate) fn span_only_members([first, last]: [&Address; 2]) -> bool {
+    first.sponsor() == last.sponsor() && first.as_member().is_some()
+}
+
 type Rows<T> = Vec<(Address, T)>;
 
 /// Of `new` accounts, those that are not members', and the members' that earlier rules put among the `namesakes`.

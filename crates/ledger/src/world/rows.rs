@@ -36,14 +36,18 @@ impl Slot {
 
     /// Adds its new row to `out`, given the one that is stored.
     fn write(&self, stored: Option<&[u8]>, out: &mut Vec<u8>) -> Option<()> {
-        let row = match stored {
-            Some(bytes) if !self.is_read => {
-                decode::<AccountRow>(bytes).ok()?.credited(self.row.base)
-            }
-            _ => self.row,
-        };
-        row.serialize(out).ok()
+        if self.is_read { self.row.serialize(out).ok() } else { credit(stored, self.row.base, out) }
     }
+}
+
+/// Adds to `out` the `stored` row with a larger base, which is what a row begins with.
+#[inline]
+fn credit(stored: Option<&[u8]>, amount: Amount, out: &mut Vec<u8>) -> Option<()> {
+    const UNUSED: &[u8] = &[0; 17];
+    let (&base, nonces) = stored.unwrap_or(UNUSED).split_first_chunk()?;
+    out.extend_from_slice(&(Amount(u128::from_le_bytes(base)) + amount).0.to_le_bytes());
+    out.extend_from_slice(nonces);
+    Some(())
 }
 
 /// How many accounts are brought into the processor's cache together.
@@ -255,14 +259,7 @@ impl Rows {
             credits.iter().for_each(|&(to, amount)| self.credit(to, amount));
             return self.commit().map(drop);
         }
-        self.write(
-            credits,
-            |(to, _)| to,
-            |&(_, amount), stored, out| {
-                let row = stored.map_or(Ok(AccountRow::default()), decode).ok()?;
-                row.credited(amount).serialize(out).ok()
-            },
-        )
+        self.write(credits, |(to, _)| to, |&(_, amount), stored, out| credit(stored, amount, out))
     }
 
     /// Makes `changes`, whose addresses ascend. `make` gives a row's new bytes from those that are stored.
@@ -286,6 +283,10 @@ impl Rows {
             },
         )?;
         let Some(tree) = &self.namesakes else { return Ok(()) };
+        let ends = [&changes[0], &changes[changes.len() - 1]].map(&address);
+        if self.keeps_members_together && tree.is_empty() && namesakes::span_only_members(ends) {
+            return Ok(());
+        }
         let new = changes.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
         let mut new = Vec::from_iter(new.map(|(change, _)| (*address(change), change)));
         let mut found = Vec::new();
