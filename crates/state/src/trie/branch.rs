@@ -27,9 +27,13 @@ pub(crate) struct Branch<'a> {
 }
 
 impl<'a> Branch<'a> {
-    #[inline]
+    /// The view of a chunk that has yet to be checked.
     pub(crate) fn parse(node: &'a Node) -> Option<Self> {
-        Self::parse_parts(node.body(), node.links())
+        Self::parse_parts(node.body(), node.links()).filter(|branch| {
+            branch.prefix.len() == branch.depth.div_ceil(2)
+                && branch.slots >> SLOTS == 0
+                && branch.slots.count_ones() as usize == branch.links.len()
+        })
     }
 
     #[inline]
@@ -42,16 +46,14 @@ impl<'a> Branch<'a> {
         let slots = u32::from_le_bytes(*slots);
         let totals =
             Totals { count: u64::from_le_bytes(*count), weight: u64::from_le_bytes(*weight) };
-        let agrees = prefix.len() == depth.div_ceil(2)
-            && slots >> SLOTS == 0
-            && slots.count_ones() as usize == links.len();
-        agrees.then_some(Self { depth, slots, totals, prefix, links })
+        Some(Self { depth, slots, totals, prefix, links })
     }
 
     /// The view of `node`, unless it is a bucket.
     #[inline]
     pub(super) fn of(node: &'a Node) -> Option<Self> {
-        (node.kind() == Kind::Branch).then(|| Self::parse(node).expect("a node is well formed"))
+        let parse = || Self::parse_parts(node.body(), node.links()).expect("it is well formed");
+        (node.kind() == Kind::Branch).then(parse)
     }
 
     /// The same for a chunk that is being changed in place.

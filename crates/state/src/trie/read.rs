@@ -45,13 +45,15 @@ pub(crate) fn rank<E>(
 pub(crate) struct Finder {
     /// Each chunk, with the number of leading nibbles that chose it.
     path: Vec<(usize, Node)>,
+    /// Any key that shares so many nibbles with the last has the same path.
+    settled_by: usize,
 }
 
 impl Finder {
     pub(crate) fn new(root: Node) -> Self {
         let mut path = Vec::with_capacity(8);
         path.push((0, root));
-        Self { path }
+        Self { path, settled_by: usize::MAX }
     }
 
     pub(crate) fn find<E>(
@@ -72,13 +74,18 @@ impl Finder {
         mut load: impl FnMut(&Link) -> Result<Node, E>,
     ) -> Result<(), E> {
         let shared = shared_nibbles(last_key, key);
-        self.path.truncate(self.path.partition_point(|(chosen_by, _)| *chosen_by <= shared));
-        while let Some(branch) = Branch::of(self.last())
-            && let Some(child) = branch.child(slot(key, branch.depth))
-        {
+        if shared >= self.settled_by {
+            return Ok(());
+        }
+        self.settled_by = usize::MAX;
+        while self.path.pop_if(|(chosen_by, _)| *chosen_by > shared).is_some() {}
+        self.settled_by = loop {
+            let (chosen_by, node) = self.path.last().expect("the root is never removed");
+            let Some(branch) = Branch::of(node) else { break *chosen_by };
+            let Some(child) = branch.child(slot(key, branch.depth)) else { break branch.depth + 1 };
             let step = (branch.depth + 1, load(child)?);
             self.path.push(step);
-        }
+        };
         Ok(())
     }
 
