@@ -64,7 +64,7 @@ pub use skim::{Skimmed, Skimmer};
 pub use store::{Options, Stats, Store};
 pub use sync::{Accepted, MAX_IN_FLIGHT, StateSync};
 pub use tree::{Iter, Tree};
-pub use trie::change::Rewriter;
+pub use trie::{change::Rewriter, compare as compare_keys};
 pub use value::{Blob, Value};
 
 /// The longest key. It bounds a tree's depth, and with it the stack that an update uses.

@@ -93,7 +93,7 @@ fn by_ascending_slot<T>(
 
 /// The order of two keys. Whole words mostly decide it, without a call.
 #[inline]
-pub(crate) fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
+pub fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
     while let (Some((&x, rest_a)), Some((&y, rest_b))) =
         (a.split_first_chunk(), b.split_first_chunk())
     {
