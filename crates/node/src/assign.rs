@@ -47,7 +47,7 @@ impl Profile {
                 Params { block_time_ms: 300, block_units: Units(1_000_000), ..Params::default() }
             }
             Self::Large => Params {
-                block_units: Units(5_000_000),
+                block_units: Units(10_000_000),
                 ordinary_units: Units(24_000_000),
                 ..Params::default()
             },
