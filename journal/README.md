@@ -28,6 +28,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [leaders-cut](leaders-cut.md) | How can a leader with time to spare run more calls than the worst case allows? |
 | [helpings](helpings.md) | How is a block's effort shared among its parts? |
 | [one-budget-for-long-work](one-budget-for-long-work.md) | How is long work paced by the slower producers? |
+| [cheaper-blocks](cheaper-blocks.md) | What makes a dividend, its folding and a restart cheaper? |
 | [truer-effort](truer-effort.md) | How was the count of effort brought close to the real time? |
 | [losers-pay](losers-pay.md) | Who pays for a large transaction that has lost its nonce? |
 

@@ -51,7 +51,8 @@ fn warmed(store: &Store) -> [Tree; 3] {
 }
 
 fn rows_in_memory(tree: &Tree) -> u32 {
-    let is_there = |key: &u32| from_memory(|| tree.get(&key.to_be_bytes()).ok()?).flatten().is_some();
+    let is_there =
+        |key: &u32| from_memory(|| tree.get(&key.to_be_bytes()).ok()?).flatten().is_some();
     (0..ROWS).filter(is_there).count() as u32
 }
 
