@@ -115,7 +115,7 @@ impl Lane {
                 let (done, result) = oneshot::channel();
                 // A thread cannot get its priority back, so a pooled one will not do.
                 let thread = std::thread::Builder::new().name("run".into()).spawn(move || {
-                    Priority::Background.assume();
+                    Priority::Reading.assume();
                     drop(done.send(work()));
                 });
                 thread.map_err(|_| busy())?;

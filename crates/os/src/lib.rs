@@ -34,11 +34,16 @@ pub enum Priority {
     Chain,
     /// A pool that passes on every client's requests and replies. Its blocking work is in the background.
     Dispatch,
+    /// The same, but its blocking work is `Reading`.
+    Requests,
     /// Status, health and metrics, which must answer while the node is overloaded. They rank with
     /// `Dispatch`, and so does their blocking work, which must be paced.
     Monitoring,
     /// Clients and guests, whom anyone can make busy.
     Background,
+    /// What clients ask to have read or worked out. Linux shares a core by thread, and a dozen of these
+    /// together must weigh no more than the one that runs blocks.
+    Reading,
     /// Saving and tidying the state, which can be put off for some seconds without anyone waiting.
     Housekeeping,
 }
@@ -52,8 +57,9 @@ impl Priority {
             // A thread gets a third of the time of one that is less nice by 5, and a sixth by 8.
             let niceness = match self {
                 Self::Chain => 0,
-                Self::Dispatch | Self::Monitoring => 1,
+                Self::Dispatch | Self::Requests | Self::Monitoring => 1,
                 Self::Background => 5,
+                Self::Reading => 11,
                 Self::Housekeeping => 13,
             };
             // A thread inherits its maker's niceness, so this counts from the main thread's.
@@ -102,6 +108,7 @@ fn start_pool(
         let is_blocking = started.fetch_add(1, Ordering::Relaxed) >= threads;
         match priority {
             Priority::Dispatch if is_blocking => Priority::Background.assume(),
+            Priority::Requests if is_blocking => Priority::Reading.assume(),
             _ => priority.assume(),
         }
     };

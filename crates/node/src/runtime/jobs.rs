@@ -12,6 +12,7 @@ use prometheus_client::registry::Registry;
 
 use super::Input;
 use super::housekeeping::Housekeeping;
+use super::precedence::Precedence;
 use super::vitals::{SyncTime, count_starving};
 use crate::crash::Trap;
 
@@ -27,6 +28,7 @@ impl Workers {
         trap: Option<Arc<Trap>>,
         sync_time: &SyncTime,
         housekeeping: &Housekeeping,
+        precedence: &Precedence,
         registry: &mut Registry,
     ) -> io::Result<Self> {
         let times = JobTimes::new_with_constructor(|| {
@@ -36,11 +38,12 @@ impl Workers {
         let start = |queue: Queue| {
             let (sender, jobs) = mpsc::channel::<Job>();
             let (results, trap, times) = (results.clone(), trap.clone(), times.clone());
-            let sync_time = sync_time.clone();
+            let (sync_time, precedence) = (sync_time.clone(), precedence.clone());
             let (checker, housekeeping) = (checker.clone(), housekeeping.clone());
             std::thread::Builder::new().name(format!("{queue:?}").to_lowercase()).spawn(
                 move || {
                     priority_of(queue).assume();
+                    precedence.watch(queue);
                     for job in jobs {
                         if matches!(job.kind(), JobKind::Checkpoint | JobKind::Prune) {
                             housekeeping.wait_out_peak();
@@ -49,7 +52,7 @@ impl Workers {
                         let _aside = (kind == JobKind::Execute).then(|| checker.step_aside());
                         let run = || match &trap {
                             Some(trap) => trap.run(job),
-                            None => job.run(),
+                            None => precedence.run(queue, || job.run()),
                         };
                         let done = sync_time.watch(queue, || count_starving(queue, run));
                         let _ = results.send(Input::Event(Event::Done(done)));

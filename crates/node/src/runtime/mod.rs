@@ -13,7 +13,7 @@
 //! | `handshakes` | connections that come in, until they are part of a link | low |
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
 //! | `follower-checks` | the signatures from every follower but the upstream | low |
-//! | `api` | clients' requests | low |
+//! | `api` | clients' requests | low, and they pause for a block that is short of a core |
 //! | `api-monitoring` | accepting clients, and their requests for status, health and metrics | low |
 //! | `api-upkeep` | the index, streams of events, and gathering submissions | low |
 //! | `backup`, `backup-upkeep` | the continuous backup, if there is one | low |
@@ -28,6 +28,7 @@ mod housekeeping;
 mod jobs;
 mod log;
 mod metrics;
+mod precedence;
 mod producers;
 mod room;
 mod start;
@@ -61,6 +62,7 @@ use self::housekeeping::Housekeeping;
 use self::jobs::Workers;
 use self::log::Narrator;
 use self::metrics::Gauges;
+use self::precedence::{Need, Precedence};
 use crate::backup::continuous::{self, Origin};
 use crate::crash::Trap;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
@@ -222,14 +224,6 @@ async fn serve(
 ) -> Result<(), NodeError> {
     let (home, settings) = (parts.home, &parts.settings);
     let handshakes = pool("handshakes", 1, Priority::Background)?;
-    let (threads, naps) = (settings.process.threads(), Naps::new(REQUESTS_ROUND));
-    let queues = RequestQueues::default();
-    let (its_queues, its_naps) = (queues.clone(), naps.clone());
-    let requests = idling_pool("api", threads, Priority::Dispatch, move || {
-        if !its_queues.begin_round() {
-            its_naps.take();
-        }
-    })?;
     // Nobody dials a follower that advertises no address, so it opens no port for peers.
     let is_dialled = replica.view().producer.is_some() || settings.peers.advertise.is_some();
     let peer_listener = match is_dialled {
@@ -239,8 +233,20 @@ async fn serve(
     let monitoring = pool("api-monitoring", 1, Priority::Monitoring)?;
     let socket = listen(&monitoring, settings.api.listen, "api.listen").await?;
     let view = replica.view();
-    let strain = Strain::default();
-    let (driver, handle, inputs) = parts.wire(replica, strain.clone())?;
+    let (strain, precedence) = (Strain::default(), Precedence::default());
+    let store = replica.ledger().store().clone();
+    let (driver, handle, inputs) = parts.wire(replica, strain.clone(), &precedence)?;
+
+    let (threads, naps) = (settings.process.threads(), Naps::new(REQUESTS_ROUND));
+    let (queues, views) = (RequestQueues::default(), driver.views.subscribe());
+    let (its_queues, its_naps) = (queues.clone(), naps.clone());
+    let checkpoint_bytes = parts.config.settings.checkpoint_bytes;
+    let requests = idling_pool("api", threads, Priority::Requests, move || {
+        precedence.give_way(|| Need::of(&views.borrow(), store.excess_bytes(), checkpoint_bytes));
+        if !its_queues.begin_round() {
+            its_naps.take();
+        }
+    })?;
 
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -336,6 +342,7 @@ impl Parts<'_> {
         &self,
         replica: Replica,
         strain: Strain,
+        precedence: &Precedence,
     ) -> io::Result<(Driver, Handle, mpsc::Sender<Input>)> {
         let Config { genesis, key, .. } = &self.config;
         let (epochs, me) = (replica.epochs(), replica.view().producer);
@@ -399,8 +406,15 @@ impl Parts<'_> {
         let sync_time = vitals::SyncTime::default();
         let store = replica.ledger().store().clone();
         let housekeeping = Housekeeping::new(strain, store, self.config.settings.checkpoint_bytes);
-        let workers =
-            Workers::start(&input_sender, &batch_checker, trap, &sync_time, &housekeeping, ours)?;
+        let workers = Workers::start(
+            &input_sender,
+            &batch_checker,
+            trap,
+            &sync_time,
+            &housekeeping,
+            precedence,
+            ours,
+        )?;
         let (links, vitals) = (transport.clone(), input_sender.clone());
         let measure = move || {
             if let Err(error) = vitals::start(sync_time, links, vitals) {
