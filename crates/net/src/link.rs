@@ -149,7 +149,7 @@ impl Link {
             if in_mesh && lane <= WIDE_LANE {
                 send_evenly(connection.get_ref().0);
             }
-            let (reading, writing, widening) = split_lane(connection);
+            let (reading, writing, widening) = split_lane(connection, in_mesh && lane <= WIDE_LANE);
             if lane == WIDE_LANE {
                 link.widening = Some(widening);
             }
@@ -165,9 +165,9 @@ impl Link {
         let (pool, transport) = (&transport.pools.dials, transport.clone());
         let (closed, pass) = (link.closed.clone(), link.guest.clone());
         if let Some(widening) = link.widening.as_ref().filter(|_| link_id.dialler != peer) {
-            let (transport, load) = (transport.clone(), widening.load.clone());
+            let (transport, loads) = (transport.clone(), widening.loads.clone());
             pool.spawn(closed.clone().run_until_cancelled_owned(async move {
-                transport.widen_when_busy((peer, link_id, path), &load).await;
+                transport.widen_when_busy((peer, link_id, path), &loads).await;
             }));
         }
         pool.spawn(async move {

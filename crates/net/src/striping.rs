@@ -31,6 +31,7 @@ use tokio::time::{sleep, timeout};
 use super::greeting::HandshakeError;
 use super::link::{LinkId, move_to};
 use super::path::Path;
+use super::stripe::Stripe;
 use super::tls::Connection;
 use super::{LANES, Transport};
 
@@ -41,12 +42,13 @@ pub(super) const WIDE_LANE: usize = Lane::Batches as usize;
 const SEGMENT_BYTES: usize = 5_600;
 /// The most that waits to share a packet.
 const HELD_BYTES: usize = 1_200;
-/// A lane that carries this much is widened. One connection between distant sites may carry little more.
+/// A lane that carries this much in one direction is widened. One connection between distant sites may carry little more.
 const BUSY_BYTES_PER_MS: usize = 80;
 /// The time over which that is judged. A follower that has just moved needs its feed at once. Between
-/// producers a burst is no reason, and lone messages get over a lost packet sooner on one connection.
+/// producers a burst is no reason. One connection takes a quarter fewer packets, and lone messages get
+/// over a lost one sooner.
 const SAMPLE_MS: usize = 200;
-const MESH_SAMPLE_MS: usize = 1_000;
+const MESH_SAMPLE_MS: usize = 2_000;
 /// Between producers, frames must also have been under way for this share of that time. On a line that
 /// loses nothing, more connections would only be more packets.
 const MESH_BUSY_PERCENT: usize = 30;
@@ -58,7 +60,7 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A stripe that is waited for this long without a byte is dead.
 pub(super) const SILENCE: Duration = Duration::from_secs(8);
 
-/// What a lane has done, both ways, since it was last sampled.
+/// What one direction of a lane has done since it was last sampled.
 #[derive(Default)]
 pub(super) struct LaneLoad {
     bytes: AtomicUsize,
@@ -90,23 +92,26 @@ pub(super) struct Striped<T> {
 
 /// The way to give a lane its further stripes.
 pub(super) struct Widening {
-    reader: oneshot::Sender<Vec<ReadHalf<Connection>>>,
-    writer: oneshot::Sender<Vec<WriteHalf<Connection>>>,
-    pub(super) load: Arc<LaneLoad>,
+    reader: oneshot::Sender<Vec<ReadHalf<Stripe>>>,
+    writer: oneshot::Sender<Vec<WriteHalf<Stripe>>>,
+    pub(super) loads: [Arc<LaneLoad>; 2],
 }
 
-pub(super) type LaneReader = Striped<ReadHalf<Connection>>;
-pub(super) type LaneWriter = Striped<WriteHalf<Connection>>;
+pub(super) type LaneReader = Striped<ReadHalf<Stripe>>;
+pub(super) type LaneWriter = Striped<WriteHalf<Stripe>>;
 
 /// A lane of one stripe.
-pub(super) fn split_lane(connection: Connection) -> (LaneReader, LaneWriter, Widening) {
-    let (reading, writing) = tokio::io::split(connection);
+pub(super) fn split_lane(
+    connection: Connection,
+    delays_acks: bool,
+) -> (LaneReader, LaneWriter, Widening) {
+    let (reading, writing) = Stripe::split(connection, delays_acks);
     let ((reader, to_read), (writer, to_write)) = (oneshot::channel(), oneshot::channel());
-    let load = Arc::<LaneLoad>::default();
+    let loads = <[Arc<LaneLoad>; 2]>::default();
     (
-        Striped::new(reading, to_read, &load),
-        Striped::new(writing, to_write, &load),
-        Widening { reader, writer, load },
+        Striped::new(reading, to_read, &loads[0]),
+        Striped::new(writing, to_write, &loads[1]),
+        Widening { reader, writer, loads },
     )
 }
 
@@ -137,7 +142,7 @@ impl<T> Striped<T> {
 }
 
 /// Fills `bytes` from a stripe, however slowly they come, unless it goes silent.
-async fn fill(stripe: &mut ReadHalf<Connection>, mut bytes: &mut [u8]) -> io::Result<()> {
+async fn fill(stripe: &mut ReadHalf<Stripe>, mut bytes: &mut [u8]) -> io::Result<()> {
     while !bytes.is_empty() {
         if timeout(SILENCE, stripe.read_buf(&mut bytes)).await?? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -258,7 +263,7 @@ impl Transport {
     pub(super) async fn widen_when_busy(
         &self,
         (peer, link_id, path): (Address, LinkId, Path),
-        load: &LaneLoad,
+        loads: &[Arc<LaneLoad>; 2],
     ) {
         let (sample_ms, least_percent) = if self.is_in_mesh(peer) {
             (MESH_SAMPLE_MS, MESH_BUSY_PERCENT)
@@ -267,8 +272,9 @@ impl Transport {
         };
         loop {
             sleep(Duration::from_millis(sample_ms as u64)).await;
-            let [bytes, us] =
-                [&load.bytes, &load.under_way_us].map(|it| it.swap(0, Ordering::Relaxed));
+            let take = |count: &AtomicUsize| count.swap(0, Ordering::Relaxed);
+            let bytes = loads.iter().map(|it| take(&it.bytes)).max().unwrap_or(0);
+            let us: usize = loads.iter().map(|it| take(&it.under_way_us)).sum();
             if bytes < BUSY_BYTES_PER_MS * sample_ms || us / 10 < least_percent * sample_ms {
                 continue;
             }
@@ -338,7 +344,8 @@ impl Transport {
             && stripes.iter_mut().all(|stripe| move_to(pool, stripe).is_ok())
         {
             stripes.iter().filter(|_| link.in_mesh).for_each(|it| send_evenly(it.get_ref().0));
-            let (reading, writing) = stripes.into_iter().map(tokio::io::split).unzip();
+            let (reading, writing) =
+                stripes.into_iter().map(|it| Stripe::split(it, link.in_mesh)).unzip();
             let _ = (reader.send(reading), writer.send(writing));
             self.widenings.inc();
         }

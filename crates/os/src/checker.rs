@@ -45,14 +45,16 @@ impl Gather {
     }
 
     fn patience_in(slots: Slots, claims: usize, now: Timestamp) -> Duration {
-        let (slot_ms, into_ms) = (slots.length_ms(), slots.elapsed_ms(now));
-        let spare_ms = (slot_ms - into_ms).saturating_sub(NEAR_SLOT_MS).min(BATCH_GATHER_MS);
-        Duration::from_millis(if into_ms >= NEAR_SLOT_MS && claims < LONG_LIST {
-            spare_ms
-        } else {
-            0
-        })
+        let longest_ms = if claims < LONG_LIST { BATCH_GATHER_MS } else { 0 };
+        spare_time(slots, now).min(Duration::from_millis(longest_ms))
     }
+}
+
+/// For how long from `now` no block can be waiting for a batch that has just come.
+pub fn spare_time(slots: Slots, now: Timestamp) -> Duration {
+    let (slot_ms, into_ms) = (slots.length_ms(), slots.elapsed_ms(now));
+    let spare_ms = (slot_ms - into_ms).saturating_sub(NEAR_SLOT_MS);
+    Duration::from_millis(if into_ms >= NEAR_SLOT_MS { spare_ms } else { 0 })
 }
 
 /// Threads that check signatures. They last as long as the process.

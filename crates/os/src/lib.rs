@@ -18,7 +18,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::checker::{Aside, Checker, Gather};
+pub use self::checker::{Aside, Checker, Gather, spare_time};
 pub use self::naps::Naps;
 pub use self::pacing::send_evenly;
 pub use self::resending::resend_sooner;

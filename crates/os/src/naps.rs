@@ -40,9 +40,14 @@ impl Naps {
 
     /// Sleeps for the rest of the calling thread's round. One that was busy throughout does not sleep.
     pub fn take(&self) {
+        self.take_in_round_of(self.round);
+    }
+
+    /// The same, for a thread whose work can wait for a longer `round` at present.
+    pub fn take_in_round_of(&self, round: Duration) {
         if moment().0 < self.crowded_until.load(Ordering::Relaxed) {
-            let spent = BEGAN.get().map_or(self.round, |began| began.elapsed());
-            std::thread::sleep(self.round.saturating_sub(spent));
+            let spent = BEGAN.get().map_or(round, |began| began.elapsed());
+            std::thread::sleep(round.saturating_sub(spent));
             BEGAN.set(Some(Instant::now()));
         }
     }

@@ -92,7 +92,7 @@ pub(super) struct Links {
 impl Links {
     async fn take(&self, from: Peer, frame: &[u8], room: FramePermit) -> Result<(), BadMessage> {
         let message = Message::decode(frame)?;
-        if matches!(message, Message::Consensus(_) | Message::Mempool(_))
+        if matches!(message, Message::Consensus(_) | Message::Mempool(_) | Message::Batches(_))
             && from.producer().is_some()
             && self.epochs.current().committee.size() > CROWD_OF_PRODUCERS
         {

@@ -45,6 +45,7 @@ use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_os::{
     Checker, Gather, Naps, Priority, Strain, idling_pool, ignore_hangups, napping_pool, pool,
+    spare_time,
 };
 use marrowgate_replica::{
     Config, Event, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS, Replica, View,
@@ -80,6 +81,9 @@ const CLIENT_GATHER: Gather = Gather::InCompany(Duration::from_millis(20));
 /// delayed twice, and a block once for each of its trips.
 const REQUESTS_ROUND: Duration = Duration::from_millis(4);
 const LINKS_ROUND: Duration = Duration::from_millis(2);
+/// While no block waits for a batch, the threads for batches look only this often. Linux acknowledges
+/// what one read takes together, so that saves packets as well as wake-ups.
+const BETWEEN_SLOTS_ROUND: Duration = Duration::from_millis(12);
 /// How long requests that are under way get to finish after a signal.
 const API_GRACE: Duration = Duration::from_secs(3);
 /// How long other nodes then get to take the transactions that this one holds.
@@ -354,10 +358,15 @@ impl Parts<'_> {
         let is_producer = me.is_some();
         let guests = if is_producer { Priority::Background } else { Priority::Chain };
         let (threads, naps) = (self.settings.process.threads(), Naps::new(LINKS_ROUND));
+        let (its_naps, its_epochs) = (naps.clone(), epochs.clone());
+        let nap = move || {
+            let spare = spare_time(its_epochs.current().slots, now());
+            its_naps.take_in_round_of(spare.clamp(LINKS_ROUND, BETWEEN_SLOTS_ROUND));
+        };
         let pools = Pools {
             dials: PoolHandle::current(),
             votes: napping_pool("vote-lane", 1, Priority::Chain, &naps)?,
-            bulk: napping_pool("bulk-lanes", task_threads(threads), Priority::Chain, &naps)?,
+            bulk: idling_pool("bulk-lanes", task_threads(threads), Priority::Chain, nap)?,
             guests: pool("guests", 1, guests)?,
         };
         let advertise = self.settings.peers.advertise.clone();

@@ -316,7 +316,12 @@ impl Mempool {
             let due = self.withheld.extract_if(.., |&mut (.., bulky)| has_room(bulky));
             due.for_each(|(peer, name, _)| self.receipts.owe(around, peer, name));
         }
-        self.receipts.send(&mut around.io);
+        self.receipts.send(&mut around.io, false);
+    }
+
+    /// Sends the receipts that could have waited, so that they share the packets of a heartbeat.
+    pub(crate) fn join_heartbeat(&mut self, io: &mut Io<'_>) {
+        self.receipts.send(io, true);
     }
 
     /// The batches for this leader's block of `time`, on a parent at `parent_height` whose unconfirmed

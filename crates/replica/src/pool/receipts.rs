@@ -2,7 +2,7 @@
 //!
 //! A receipt from everyone for every batch would double the messages between producers. So each batch
 //! has a *sample* of them, drawn by its hash, who answer at once and stand for the rest. The others
-//! answer with their next receipt, or late, so a sample that is dead or lies only delays a flight.
+//! answer with their next receipt or heartbeat, so a sample that is dead or lies only delays a flight.
 
 use std::collections::BTreeMap;
 
@@ -31,8 +31,10 @@ impl Receipts {
         names.push(name);
     }
 
-    pub(super) fn send(&mut self, io: &mut Io<'_>) {
-        let due: Vec<_> = self.0.extract_if(.., |_, (due_ms, _)| io.reached(*due_ms)).collect();
+    /// Sends those that are due, or `all`.
+    pub(super) fn send(&mut self, io: &mut Io<'_>, all: bool) {
+        let due: Vec<_> =
+            self.0.extract_if(.., |_, (due_ms, _)| all || io.reached(*due_ms)).collect();
         for (peer, (_, names)) in due {
             for names in names.chunks(MAX_RECEIPTS) {
                 io.send(vec![peer], &Message::Mempool(Exchange::Receipts(names.to_vec())));

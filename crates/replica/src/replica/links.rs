@@ -51,6 +51,7 @@ impl Replica {
             self.peers.expire(&mut self.port.io(), &mut self.counters, is_needed);
             self.forget_closed();
             self.send_status(self.peers.matching(|_, _| true));
+            self.mempool.join_heartbeat(&mut self.port.io());
             self.chain.tell_room(&mut self.port.io(), &mut self.peers);
             self.review_disks();
             if let Some(producer) = self.role.producer_mut() {
