@@ -157,6 +157,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [coming-back](coming-back.md) | How does it fetch a busy chain's state over ordinary links? |
 | [the-chains-pace](the-chains-pace.md) | Why did a surge on a thin link stop all blocks, and what sets the pace now? |
 | [request-queues](request-queues.md) | What does a node do with more requests than it has time for, and why did senders wait so long through followers? |
+| [precedence](precedence.md) | How do blocks get their cores before requests, without privileges? |
 | [overload](overload.md) | Why did overload outlast its cause, and what controls it now? |
 | [reaching-a-node](reaching-a-node.md) | What failed behind real tunnels, proxies and name servers? |
 | [operators](operators.md) | How can one node name the cause of another's slowness? |
@@ -207,6 +208,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [entry-node](entry-node.md) | Why does the node that takes the load fill at the peak, and why do 19 silent producers cost seconds? |
 | [lingering-checked](lingering-checked.md) | Is lingering safe, and why did six seeds with changes stall? |
 | [fewer-packets](fewer-packets.md) | Which syncs and packets can a short slot do without? |
+| [packets](packets.md) | Which packets does a surge cost each producer, and which can go? |
 | [dividend-day](dividend-day.md) | What happened when the whole day first ran on separate machines? |
 | [large-day](large-day.md) | What does the hardware allow for 25 million members? |
 | [large-day-reads](large-day-reads.md) | How does a node spare its disk when its state outgrows memory? |
