@@ -7,8 +7,8 @@ use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_replica::{
-    Abridged, Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response, Status,
-    Verifier,
+    Abridged, Config, Header, HeldBatch, Message, Part, Peer, Place, Replica, Request, Response,
+    Status, Verifier,
 };
 use marrowgate_types::{
     Batch, BatchKind, Block, Certificate, Change, Decision, Genesis, Handover, Hash, Height, Phase,
@@ -64,6 +64,13 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Consensus(consensus::Message::Vote(vote)),
         Message::Room(3),
         Message::Full(true),
+        Message::Part(Part {
+            round: block.round,
+            parent: block.parent,
+            extensions: 1,
+            first: 2,
+            batches: vec![[3; 8]],
+        }),
         Message::Status(Status { endpoint: Some("a:1".into()), ..Status::default() }),
         Message::Handovers { handovers: vec![handover.into()], settled: None },
         Message::Handovers { handovers: vec![restart.into()], settled: None },

@@ -36,6 +36,7 @@ pub mod sandbox;
 mod world;
 
 pub use chain::apply::Begun;
+pub use chain::parts::Parts;
 pub use chain::state::{Account, Contract, State};
 pub use engine::ledger::{Landing, Ledger, TokenPayments};
 pub use failure::{

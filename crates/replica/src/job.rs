@@ -63,7 +63,9 @@ pub enum JobKind {
     SaveProofs,
     /// Runs the continuations and released calls that are due, ahead of the slot.
     Begin,
-    /// Runs a block's transactions.
+    /// Runs transactions that a leader has named before its proposal.
+    Part,
+    /// Runs a block's transactions, or the rest of them.
     Execute,
     /// Recomputes an old state from the block log.
     Restore,
@@ -102,6 +104,7 @@ impl JobKind {
             Self::SaveVotes => "save_votes",
             Self::SaveProofs => "save_proofs",
             Self::Begin => "begin",
+            Self::Part => "part",
             Self::Execute => "execute",
             Self::Restore => "restore",
             Self::Load => "load",
@@ -123,7 +126,7 @@ impl JobKind {
     fn queue(self) -> Queue {
         match self {
             Self::SaveVotes => Queue::Votes,
-            Self::Begin | Self::Execute => Queue::Execute,
+            Self::Begin | Self::Part | Self::Execute => Queue::Execute,
             Self::WriteBlock | Self::Commit => Queue::Log,
             Self::Admit | Self::Settle => Queue::Inbox,
             Self::Join => Queue::Pieces,

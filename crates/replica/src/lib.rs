@@ -67,8 +67,8 @@ pub use marrowgate_store::{
 pub use marrowgate_types::{Allowance, Peer};
 pub use marrowgate_wire::{
     Abridged, Endpoint, Exchange, Lane, MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, Message,
-    PROTOCOL_VERSIONS, Pace, Packet, Place, Pulse, Request, Response, Status, Strain, Tending,
-    Version, Vitals, wide_connections,
+    PROTOCOL_VERSIONS, Pace, Packet, Part, Place, Pulse, Request, Response, Status, Strain,
+    Tending, Version, Vitals, wide_connections,
 };
 pub use overlay::follower_wait_ms;
 pub use pin::PIN_FILE;

@@ -252,6 +252,10 @@ pub struct Counters {
     pub fetched_batches: u64,
     /// Blocks that had to be asked for.
     pub fetched_blocks: u64,
+    /// Blocks that were run in parts, ahead of their proposals.
+    pub streamed_blocks: u64,
+    /// Blocks that had to be run in one piece after that.
+    pub rerun_blocks: u64,
     /// Checkpoints written.
     pub checkpoints: u64,
     /// State syncs finished.

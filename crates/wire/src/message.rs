@@ -115,6 +115,8 @@ pub enum Message {
     Room(u8),
     /// Down a feed, from version 5 on: whether the sender's pool, or that of a node above it, is nearly full.
     Full(bool),
+    /// From a leader to the other producers, and down the follower tree, from version 5 on.
+    Part(crate::Part),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -252,6 +254,7 @@ impl Message {
             | Self::Unabridge(_)
             | Self::Room(_)
             | Self::Full(_)
+            | Self::Part(_)
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -283,6 +286,7 @@ impl Message {
             Self::Unabridge(_) => "unabridge",
             Self::Room(_) => "room",
             Self::Full(_) => "full",
+            Self::Part(_) => "part",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",

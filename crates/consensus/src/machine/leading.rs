@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Block, Phase};
+use marrowgate_types::{Block, Phase, Round};
 
 use super::Consensus;
 use crate::pacing::Stage;
@@ -40,16 +40,20 @@ impl Consensus {
         self.add_proposal(self.me, &proposal);
     }
 
-    pub(super) fn lead(&mut self, chain: &impl Chain) {
+    /// The current round, if this producer has yet to propose in it.
+    pub fn coming_turn(&self) -> Option<Round> {
         let round = self.round();
-        let my_turn = leader(self.committee(), round) == self.me
+        let is_mine = leader(self.committee(), round) == self.me
             && matches!(self.turn, Turn::Waiting)
             && self.standing() == Standing::Voting
-            && self.pacing.stage != Stage::Idle
             && self.record.precedes((round, Phase::Prepare));
-        if !my_turn {
+        is_mine.then_some(round)
+    }
+
+    pub(super) fn lead(&mut self, chain: &impl Chain) {
+        let Some(round) = self.coming_turn().filter(|_| self.pacing.stage != Stage::Idle) else {
             return;
-        }
+        };
         // Whoever holds a higher lock would refuse the block, so wait a moment for its proof.
         let (mine, patience) = (self.summary(), self.pacing.entered_at + self.timing.beat_ms);
         let outranked = self.peers.count(|peer| peer.summary.has_higher_locks_than(&mine)) > 0;

@@ -85,7 +85,7 @@ impl Begun {
     /// The calls that have left their lines saw the slot after the parent's. If a halt came between,
     /// the block begins again, and they see its time and the halt. Its steps are the same both times:
     /// they come first, and keep the time at which their calls started.
-    fn at(&self, time: Timestamp) -> Result<Block> {
+    pub(super) fn at(&self, time: Timestamp) -> Result<Block> {
         let (world, has_released) = (&self.block.world, self.block.lines_had > 0);
         let must_rerun = has_released && world.rulebook.shows_the_end_of_a_halt;
         let mut block = match self.block.halt_before(time).filter(|_| must_rerun) {
@@ -121,6 +121,15 @@ impl std::fmt::Debug for Begun {
 }
 
 impl Block {
+    /// The transactions that its rules know, in the order in which they run.
+    pub(super) fn in_order<'a>(
+        &self,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Vec<&'a Transaction> {
+        let known = transactions.into_iter().filter(|it| self.world.rulebook.has_form(it.body()));
+        (self.procedures.order)(known.collect())
+    }
+
     /// The state after the block, and what became of its transactions.
     pub(crate) fn seal(self) -> Result<(State, Outcome)> {
         let ledger = self.ledger.clone();
@@ -210,13 +219,12 @@ impl Ledger {
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Result<(State, Outcome)> {
         let mut block = begun.at(time)?;
-        let (rulebook, procedures) = (block.world.rulebook, block.procedures);
         // The epoch ends after the transactions, but none of them may count as the old timeline's.
         if let Some(restart) = handover.and_then(Handover::restart) {
             block.world.timeline = restart.timeline();
         }
-        let known = transactions.into_iter().filter(|it| rulebook.has_form(it.body()));
-        (procedures.finish)(&mut block, &(procedures.order)(known.collect()))?;
+        let transactions = block.in_order(transactions);
+        (block.procedures.finish)(&mut block, &transactions)?;
         handover.map_or(Ok(()), |handover| block.world.hand_over(handover))?;
         block.seal()
     }

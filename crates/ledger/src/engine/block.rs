@@ -10,6 +10,7 @@ use crate::engine::ledger::Ledger;
 use crate::engine::procedures::Procedures;
 use crate::engine::scheduler::estimates::Coming;
 use crate::engine::scheduler::freezing::Freezing;
+use crate::engine::scheduler::room::Unjudged;
 use crate::runtime::effort::Effort;
 use crate::runtime::modules::HeldCode;
 use crate::world::World;
@@ -67,6 +68,8 @@ pub(crate) struct Block {
     /// The most effort for each unit that a new call has had beyond all estimate.
     pub(crate) dearest_unit: u64,
     pub(crate) coming: Coming,
+    /// The new calls that have run, if the block is applied in parts.
+    pub(crate) unjudged: Option<Vec<Unjudged>>,
     pub(crate) code: HeldCode,
 }
 
@@ -104,6 +107,7 @@ impl Block {
             has_cancelled_a_lock: false,
             dearest_unit: 0,
             coming: Coming::default(),
+            unjudged: None,
             code: HeldCode::default(),
         })
     }

@@ -187,11 +187,10 @@ impl Effort {
         }
     }
 
-    /// Counts the handling of a block's transactions, and gives its units.
-    pub(crate) fn spend_on_handling(&mut self, transactions: &[&Transaction]) -> Units {
+    /// Counts the handling of a block's transactions.
+    pub(crate) fn spend_on_handling(&mut self, transactions: &[&Transaction]) {
         let units: Units = transactions.iter().map(|it| it.handling()).sum();
         self.spend(self.rates.handling * units.0);
-        units
     }
 
     /// Counts a call's receipt with its failure's stack. What every receipt has is covered by the time

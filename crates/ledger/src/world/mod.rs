@@ -237,6 +237,18 @@ impl World {
         Ok(root)
     }
 
+    /// Does the bulk of a commit in the middle of a block. No transaction can tell that these tables have
+    /// been written, but which accounts become namesakes may differ.
+    pub(crate) fn hash_ahead(&mut self) -> Result<()> {
+        self.accounts.rows.commit()?.root();
+        self.accounts.words.commit()?.root();
+        self.keyrings.commit()?.root();
+        self.open_calls.commit()?.root();
+        self.lines.commit()?.root();
+        self.contracts.changed_rows().for_each(|row| _ = row.storage.root());
+        Ok(())
+    }
+
     /// How many rows the tables that senders can name have read or changed.
     pub(crate) fn cached_rows(&self) -> usize {
         let Self { accounts, schedule, lines, open_calls, .. } = self;

@@ -25,6 +25,7 @@ mod members;
 mod memory;
 mod namesakes;
 mod outlook;
+mod parts;
 mod payments;
 mod prices;
 mod promises;

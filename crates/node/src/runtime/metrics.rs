@@ -141,7 +141,7 @@ fn write_stages(encoder: &mut DescriptorEncoder<'_>, view: &View) -> fmt::Result
     Ok(())
 }
 
-fn totals(view: &View) -> [Figure; 8] {
+fn totals(view: &View) -> [Figure; 10] {
     let counters = view.counters;
     [
         ("missed_turns", "Rounds that this producer led without a block", counters.missed_turns),
@@ -149,6 +149,12 @@ fn totals(view: &View) -> [Figure; 8] {
         ("abandoned_blocks", "Confirmed blocks that were undone", counters.abandoned_blocks),
         ("fetched_batches", "Batches that had to be asked for", counters.fetched_batches),
         ("fetched_blocks", "Blocks that had to be asked for", counters.fetched_blocks),
+        (
+            "streamed_blocks",
+            "Blocks that were mostly run before their proposal",
+            counters.streamed_blocks,
+        ),
+        ("rerun_blocks", "Blocks whose parts were run in vain", counters.rerun_blocks),
         ("checkpoints", "Checkpoints written", counters.checkpoints),
         ("state_syncs", "State syncs finished", counters.state_syncs),
         ("dropped_peers", "Peers dropped for bad data or silence", counters.dropped_peers),

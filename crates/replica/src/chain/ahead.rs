@@ -122,6 +122,17 @@ pub(super) struct Ahead {
 }
 
 impl Ahead {
+    /// A child of `parent` with so many `extensions`, if that has been run, and the start of its slot.
+    pub(super) fn begun(&self, parent: BlockHash, extensions: u8) -> Option<(&Begun, Timestamp)> {
+        let has_ended = self.parent == parent && self.ended >= Some(extensions);
+        Some((has_ended.then(|| self.beginnings.get(extensions))??, self.slot_start))
+    }
+
+    /// The start of the slot, if all that is to be run ahead on `parent` has ended.
+    pub(super) fn rests_until(&self, parent: BlockHash) -> Option<Timestamp> {
+        (self.parent == parent && !self.is_running).then_some(self.slot_start)
+    }
+
     /// Whether the others will probably have the `extensions` that this node has just finished.
     fn is_in_good_time(&self, extensions: u8, uptime_ms: u64) -> bool {
         let expected_ms = self.expected.ahead_ms(self.state.params(), extensions);
@@ -145,10 +156,12 @@ impl Chain {
     pub(crate) fn run_ahead(&mut self, around: &mut Around<'_>, parent: BlockRef) {
         let awake_child =
             |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
+        let named = self.execution.stream.as_ref().and_then(|it| it.extensions_after(parent.hash));
         if !self.tree.candidates().any(awake_child)
             && self.begun_after(around, parent, Naming::None, 0).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < ahead.planned.unwrap_or(MAX_EXTENSIONS))
+            && named.is_none_or(|named| ended < named)
             && ahead.beginnings.get(ended).is_some_and(Begun::should_extend)
             && ahead.is_within(RUN, around.io.uptime_ms)
             // One that ran into the slot would hold up the block's own transactions.

@@ -44,6 +44,10 @@ pub(super) struct Took {
 }
 
 impl Took {
+    pub(super) fn and(self, other: Self) -> Self {
+        Self { ms: self.ms + other.ms, starved_ms: self.starved_ms + other.starved_ms }
+    }
+
     /// What counts against [`SHARE_PERCENT`].
     fn counted_ms(self) -> u64 {
         self.ms.saturating_sub(self.starved_ms).max(self.ms * SHARE_PERCENT / CROWDED_PERCENT)

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_ledger::{Ledger, State};
+use marrowgate_ledger::State;
 use marrowgate_store::intact;
-use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
+use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Timestamp, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
-use super::capacity::Stopwatch;
+use super::capacity::{Stopwatch, Took};
 use super::room::Room;
+use super::stream::{HeadStart, Stream};
 use super::{Around, Chain};
 use crate::chain::recovery::restore;
 use crate::chain::tree::{Candidate, Executed, MAX_VOUCHED, Stage, Stored, agree};
@@ -30,6 +31,9 @@ const UNSYNCED_DEPTH: u64 = 3;
 #[derive(Default)]
 pub(super) struct Execution {
     pub(super) ahead: Option<Ahead>,
+    pub(super) stream: Option<Stream>,
+    /// The last time at which this leader was due to name a part.
+    pub(super) last_cut: Option<Timestamp>,
     pub(super) lagging: BTreeMap<BlockHash, Lagging>,
     pub(super) room: Room,
     /// The last block whose execution began, and the extensions that it plans, if its rules have plans.
@@ -42,43 +46,51 @@ pub(super) struct Execution {
     linked_height: Height,
 }
 
-/// Runs a block whose extensions have been run, and gives its next stage.
+/// Why a block is invalid, as far as that shows without running it.
+fn flaw(parent: &State, block: &Block, weight: Units) -> Result<Option<&'static str>, Halt> {
+    Ok(if block.height != parent.height().next() {
+        Some("its height does not follow its parent's")
+    } else if block.time < parent.next_slot_start() {
+        Some("its time is not in a later slot than its parent's")
+    } else if let Some(reason) = parent.misfit(block)? {
+        Some(reason)
+    } else if weight > parent.params().ordinary_units {
+        Some("its transactions weigh too much")
+    } else if block.extensions > 0 && !parent.allows_extensions(block.rules, block.time) {
+        Some("it ends a halt, and names extensions")
+    } else {
+        None
+    })
+}
+
+/// Runs a block whose extensions have been run. Gives its next stage, and whether its head start served.
 fn execute(
-    ledger: &Ledger,
     parent: &State,
     beginnings: &Beginnings,
+    head_start: Option<HeadStart>,
     block: &Block,
     batches: Vec<HeldBatch>,
-) -> Result<Stage, Halt> {
-    if block.height != parent.height().next() {
-        return Ok(Stage::Invalid("its height does not follow its parent's"));
-    }
-    if block.time < parent.next_slot_start() {
-        return Ok(Stage::Invalid("its time is not in a later slot than its parent's"));
-    }
-    if let Some(reason) = parent.misfit(block)? {
-        return Ok(Stage::Invalid(reason));
-    }
-    let weight: Units = batches.iter().map(|batch| batch.weight(parent.params())).sum();
-    if weight > parent.params().ordinary_units {
-        return Ok(Stage::Invalid("its transactions weigh too much"));
-    }
-    if block.extensions > 0 && !parent.allows_extensions(block.rules, block.time) {
-        return Ok(Stage::Invalid("it ends a halt, and names extensions"));
+) -> Result<(Stage, bool), Halt> {
+    let weight = batches.iter().map(|batch| batch.weight(parent.params())).sum();
+    if let Some(reason) = flaw(parent, block, weight)? {
+        return Ok((Stage::Invalid(reason), false));
     }
     // What ran ahead of the slot ran under its epoch's rules.
-    let begun = if block.rules == parent.epoch().rules {
+    let (begun, head_start) = if block.rules == parent.epoch().rules {
         beginnings.advance(parent, 0)?;
-        beginnings.get(block.extensions).expect("the extensions have been run")
+        (beginnings.get(block.extensions).expect("the extensions have been run"), head_start)
     } else {
-        &ledger.begin_as(block, parent)?
+        (&parent.ledger().begin_as(block, parent)?, None)
     };
     if begun.continuations() != block.continuations {
-        return Ok(Stage::Invalid("its continuations are not those that are due"));
+        return Ok((Stage::Invalid("its continuations are not those that are due"), false));
     }
-    let transactions = batches.iter().flat_map(|batch| batch.transactions());
-    let (state, outcome) = ledger.finish_as(begun, block, transactions)?;
-    Ok(Stage::Executed(Executed { batches, state, outcome: Arc::new(outcome) }))
+    let streamed = head_start.map_or(Ok(None), |it| it.finish(&batches))?;
+    let (is_streamed, transactions) =
+        (streamed.is_some(), batches.iter().flat_map(|it| it.transactions()));
+    let (state, outcome) =
+        streamed.map_or_else(|| parent.ledger().finish_as(begun, block, transactions), Ok)?;
+    Ok((Stage::Executed(Executed { batches, state, outcome: Arc::new(outcome) }), is_streamed))
 }
 
 impl Chain {
@@ -197,25 +209,48 @@ impl Chain {
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
         self.execution.last_plan = (block.rules >= Rules::SIXTH).then_some((hash, block.planned));
-        let (weight, began_ms) = (self.execution.last_weight, around.io.uptime_ms);
-        let (ledger, most_bytes) = (self.ledger.clone(), self.checkpoints.most_backlog_bytes);
+        let (weight, head_start) = (self.execution.last_weight, self.take_head_start(&block));
+        let covered = head_start.as_ref().and_then(|it| it.weight).unwrap_or_default();
+        let (had_parts, after) = (head_start.is_some(), block.parent);
+        let most_bytes = self.checkpoints.most_backlog_bytes;
         let work = move || {
-            ledger.store().wait_for_room(most_bytes);
-            execute(&ledger, &parent, &beginnings, &block, batches)
+            parent.ledger().store().wait_for_room(most_bytes);
+            execute(&parent, &beginnings, head_start, &block, batches)
         };
-        around.run_block(JobKind::Execute, weight, work, move |chain, around, stage, took| {
-            chain.execution.room.executed(around.io.params, around.io.uptime_ms - began_ms);
-            let Some(candidate) = chain.tree.get_mut(hash) else { return };
-            if let Stage::Invalid(reason) = stage {
-                let Block { round, producer, .. } = *candidate.block;
-                tracing::warn!(%round, %producer, reason, "a block is invalid");
-            } else {
-                chain.capacities.running.observe(around.io.params, weight, took);
-            }
-            if matches!(candidate.stage, Stage::Executing(_)) {
-                candidate.stage = stage;
-            }
-        });
+        let left = weight.saturating_sub(covered);
+        around.run_block(
+            JobKind::Execute,
+            left,
+            work,
+            move |chain, around, (stage, is_streamed), took| {
+                around.counters.streamed_blocks += u64::from(is_streamed);
+                around.counters.rerun_blocks += u64::from(had_parts && !is_streamed);
+                // Parts that were run in vain must not let a stranger lower the capacity.
+                let took = if is_streamed { took.and(chain.parts_took(after)) } else { took };
+                chain.executed(around, hash, stage, weight, took);
+            },
+        );
+    }
+
+    fn executed(
+        &mut self,
+        around: &Around<'_>,
+        hash: BlockHash,
+        stage: Stage,
+        weight: Units,
+        took: Took,
+    ) {
+        self.execution.room.executed(around.io.params, took.ms);
+        let Some(candidate) = self.tree.get_mut(hash) else { return };
+        if let Stage::Invalid(reason) = stage {
+            let Block { round, producer, .. } = *candidate.block;
+            tracing::warn!(%round, %producer, reason, "a block is invalid");
+        } else {
+            self.capacities.running.observe(around.io.params, weight, took);
+        }
+        if matches!(candidate.stage, Stage::Executing(_)) {
+            candidate.stage = stage;
+        }
     }
 
     /// The state after a block, if it is in memory. An old one of the chain is recomputed first.

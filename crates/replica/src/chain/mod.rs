@@ -8,6 +8,7 @@
 //! | `gather` | gives candidates the batches that arrive |
 //! | `execute` | logs and executes a candidate that has all its batches |
 //! | `ahead` | runs what the parent alone decides, before the slot |
+//! | `stream` | runs the batches that the next leader has named, before its proposal |
 //! | `capacity` | how heavy a block the producers can run in time |
 //! | `room` | how many extensions they have time for |
 //! | `commit` | moves held candidates onto the trunk, and makes blocks final |
@@ -25,6 +26,7 @@ mod gather;
 mod plan;
 pub(crate) mod recovery;
 mod room;
+mod stream;
 pub(crate) mod tree;
 
 use std::collections::BTreeSet;

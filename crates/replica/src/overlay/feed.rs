@@ -53,7 +53,7 @@ fn recent_ms(params: &Params) -> u64 {
 }
 
 fn short_name(batch: &HeldBatch) -> u64 {
-    u64::from_le_bytes(*batch.hash().0.first_chunk().expect("a hash is longer"))
+    u64::from_le_bytes(marrowgate_wire::short_name(batch.hash()))
 }
 
 impl Feed {

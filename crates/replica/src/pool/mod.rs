@@ -329,6 +329,7 @@ impl Mempool {
     pub(crate) fn fill_block(
         &mut self,
         around: &mut Around<'_>,
+        named: &[BatchHash],
         budget: Units,
         taken: &BTreeSet<BatchHash>,
         parent_height: Height,
@@ -336,11 +337,27 @@ impl Mempool {
     ) -> Vec<BatchHash> {
         self.outbox.seal_for_block(around);
         let (mut batches, cancels) = match around.has_heard_of_cancels(time) {
-            true => around.batches.choose(budget, taken, parent_height.0),
+            true => around.batches.choose(named, budget, taken, parent_height.0),
             false => Default::default(),
         };
         batches.extend(self.outbox.seal_copies(around, &cancels));
         batches
+    }
+
+    /// The batches that this producer may name next, ahead of its block, and their weight.
+    pub(crate) fn fill_part(
+        &self,
+        around: &mut Around<'_>,
+        named: &[BatchHash],
+        budget: Units,
+        taken: &BTreeSet<BatchHash>,
+        parent_height: Height,
+    ) -> (Vec<BatchHash>, Units) {
+        self.outbox.hold_back(around);
+        match around.has_heard_of_cancels(around.io.now) {
+            true => around.batches.choose_part(named, budget, taken, parent_height.0),
+            false => Default::default(),
+        }
     }
 
     /// Drops from the outbox what the blocks that this node has caught up on already hold.

@@ -237,10 +237,15 @@ impl Outbox {
         around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
     }
 
-    /// Seals what a leader holds as it builds. If its links are behind, it keeps out of the block what
-    /// has not arrived, or every voter would ask it for a copy.
+    /// Seals what a leader holds as it builds.
     pub(super) fn seal_for_block(&mut self, around: &mut Around<'_>) {
         self.seal(around, true);
+        self.hold_back(around);
+    }
+
+    /// If a leader's links are behind, it keeps out of its block what has not arrived, or every voter
+    /// would ask it for a copy.
+    pub(super) fn hold_back(&self, around: &mut Around<'_>) {
         let held_up = self.queues.iter().any(|queue| queue.held_up_ms.is_some());
         let is_slow = self.window.is_slow(around.io.uptime_ms);
         let own = self.window.in_flight().filter(|_| held_up || is_slow).map(BatchHash);

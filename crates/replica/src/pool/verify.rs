@@ -169,6 +169,9 @@ impl Verifier {
                 let allowed = is_producer && from.producer().is_some();
                 require_seats(allowed, "only producers take part in consensus")?;
             }
+            Message::Part(part) => {
+                require(part.batches.len() <= MAX_BLOCK_BATCHES, "too many batches are named")?
+            }
             Message::Archive(message) => {
                 // The committee that made a segment's last block final is the first that can seal it.
                 let first_sealers = |segment: u64| {

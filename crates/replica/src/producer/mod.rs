@@ -101,11 +101,11 @@ impl Turn {
             failures => Units(capacity.min(waiting).0 >> (2 * (failures - 1))),
         }
     }
+}
 
-    /// The batches that its unconfirmed ancestors hold.
-    pub(crate) fn taken(&self, tree: &Tree) -> BTreeSet<BatchHash> {
-        tree.lineage(self.parent.hash).flat_map(|(_, it)| &it.block.batches).copied().collect()
-    }
+/// The batches that the unconfirmed blocks up to `parent` hold.
+pub(crate) fn taken_up_to(tree: &Tree, parent: BlockRef) -> BTreeSet<BatchHash> {
+    tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches).copied().collect()
 }
 
 pub(crate) fn judge_disk(
@@ -426,12 +426,12 @@ impl Producer {
     /// Hands consensus the block of its turn.
     pub(crate) fn propose(
         &mut self,
-        rules: Rules,
+        (rules, time): (Rules, Timestamp),
         (continuations, extensions, planned): (Vec<Continuation>, u8, u8),
         batches: Vec<BatchHash>,
         handover: Option<Box<Handover>>,
     ) {
-        let Some(Turn { round, parent, time, .. }) = self.turn.take() else { return };
+        let Some(Turn { round, parent, .. }) = self.turn.take() else { return };
         let (height, parent, producer) = (parent.height.next(), parent.hash, self.id);
         let block = Block {
             rules,

@@ -65,6 +65,8 @@ impl Replica {
         let parent = self.role.producer().map_or(confirmed, |producer| producer.next_parent());
         if self.readiness.is_ready() {
             self.with_chain(|chain, around| chain.run_ahead(around, parent));
+            self.name_part();
+            self.with_chain(Chain::run_parts);
         }
     }
 

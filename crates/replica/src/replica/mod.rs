@@ -12,6 +12,7 @@ mod laggards;
 mod links;
 mod mempool;
 mod overlay;
+mod parts;
 mod produce;
 mod report;
 mod role;
@@ -348,6 +349,7 @@ impl Replica {
             }
             Message::Room(extensions) => link.room = Some(extensions),
             Message::Full(is_full) => link.is_full = is_full,
+            Message::Part(part) => self.hear_part(from, from_upstream, part),
             Message::Pulse(pulse) => self.hear_pulse(from, pulse),
             Message::UpToDate => {
                 if let Role::Follower(follower) = &mut self.role {

@@ -1,11 +1,11 @@
 //! Where a producer's part meets the rest of the node.
 
 use marrowgate_consensus as consensus;
-use marrowgate_types::{MAX_EXTENSIONS, Rules};
+use marrowgate_types::{BlockRef, MAX_EXTENSIONS, Rules};
 
 use super::Replica;
 use crate::chain::Naming;
-use crate::producer::{Around, Producer};
+use crate::producer::{Around, Producer, taken_up_to};
 use crate::{Halt, Peer};
 
 impl Replica {
@@ -70,15 +70,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Collects the block of this producer's turn from the parts, if they all have their share ready.
-    fn build(&mut self) -> Option<()> {
-        let turn = self.role.producer_mut()?.turn()?;
+    /// Which extensions this leader names on `parent` after so many `failures`, the most of them, and its
+    /// plan for the next block.
+    pub(super) fn naming(
+        &mut self,
+        parent: BlockRef,
+        failures: usize,
+    ) -> Option<(Naming, u8, Option<u8>)> {
         let slot_ms = self.port.io().params.block_time_ms;
         // With a final quorum at hand, finality lags only because some of its voters do.
         let voters_lag = self.role.producer()?.consensus.spare_voters().is_some()
-            && self.chain.tree.trunk.finalized().block.height.next() < turn.parent.height;
-        let naming = match turn.failures(&self.chain.tree) {
-            0 if voters_lag || self.health.is_entrance_late(turn.parent, slot_ms, &self.peers) => {
+            && self.chain.tree.trunk.finalized().block.height.next() < parent.height;
+        let naming = match failures {
+            0 if voters_lag || self.health.is_entrance_late(parent, slot_ms, &self.peers) => {
                 Naming::Few
             }
             0 => Naming::All,
@@ -86,7 +90,13 @@ impl Replica {
         };
         let planned = self.chain.plan_extensions(&self.port.io(), &self.peers);
         // The parent's leader may have planned more than the producers have room for.
-        let most = planned.map_or(MAX_EXTENSIONS, |it| it + 1);
+        Some((naming, planned.map_or(MAX_EXTENSIONS, |it| it + 1), planned))
+    }
+
+    /// Collects the block of this producer's turn from the parts, if they all have their share ready.
+    fn build(&mut self) -> Option<()> {
+        let turn = self.role.producer_mut()?.turn()?;
+        let (naming, most, planned) = self.naming(turn.parent, turn.failures(&self.chain.tree))?;
         let (continuations, extensions) =
             self.with_chain(|chain, around| chain.begun_after(around, turn.parent, naming, most))?;
         if self.with_mempool(|mempool, around| mempool.awaits_batch(around, turn.came_ms)) {
@@ -96,16 +106,23 @@ impl Replica {
         let epoch = self.chain.tree.epoch_after(&turn.parent)?.clone();
         let capacity = self.batches.capacity().min(epoch.params.ordinary_units);
         let budget = turn.budget(&self.chain.tree, capacity, self.batches.weight());
-        let taken = turn.taken(&self.chain.tree);
+        let taken = taken_up_to(&self.chain.tree, turn.parent);
+        let named = self.with_chain(|chain, around| chain.named(around, turn.round, turn.parent));
+        let (extensions, time, first) = match named {
+            Some(it) if it.time == epoch.slots.start(turn.time) => {
+                (it.extensions, it.time, it.batches)
+            }
+            _ => (extensions, turn.time, Vec::new()),
+        };
         let batches = self.with_mempool(|mempool, around| {
-            mempool.fill_block(around, budget, &taken, turn.parent.height, turn.time)
+            mempool.fill_block(around, &first, budget, &taken, turn.parent.height, turn.time)
         });
         let handover = self.succession.handover(turn.round.epoch());
         let handover =
             handover.filter(|it| it.epoch() > epoch.number).map(|it| Box::new((**it).clone()));
         let planned = planned.filter(|_| epoch.rules >= Rules::SIXTH).unwrap_or(0);
         let begun = (continuations, extensions, planned);
-        self.role.producer_mut()?.propose(epoch.rules, begun, batches, handover);
+        self.role.producer_mut()?.propose((epoch.rules, time), begun, batches, handover);
         Some(())
     }
 }

@@ -2,6 +2,7 @@
 
 mod crowd;
 mod full_blocks;
+mod parts;
 mod slow_disks;
 mod slow_processors;
 mod thin_links;

@@ -6,4 +6,5 @@ pub(crate) mod freezing;
 pub(crate) mod places;
 pub(crate) mod queues;
 pub(crate) mod release;
+pub(crate) mod room;
 pub(crate) mod shares;

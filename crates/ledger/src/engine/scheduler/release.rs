@@ -11,6 +11,7 @@ use super::places::{
     claimants, finds_place, has_open_place, is_kept_free, lane_for_place, next_claimant,
 };
 use super::queues::{refile, reopen};
+use super::room::{Before, NewCall};
 use crate::engine::block::Block;
 use crate::engine::callees::Spot;
 use crate::engine::calls::FirstRun;
@@ -25,12 +26,6 @@ use crate::{Entry, Result, Status, Wait};
 const TURN: u64 = 1_000_000;
 /// Finding a line, and putting it back in the queues.
 const TURN_CHANGE: u64 = 30_000;
-
-/// Once new calls have had half of their effort, one runs only if this many like it would fit. It also leaves
-/// room for the far cheaper ones that follow it. So dear calls leave the rest to cheap ones, wherever those lie in the block.
-const ROOM: u64 = 16;
-/// Ordinary writes count as up to this many times the estimate of their call.
-const SURPRISE: u64 = 4;
 
 /// What came of trying a call. Unless it began, its run has left no trace.
 enum Tried {
@@ -74,33 +69,16 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     let row = world.contracts.get(contract.0)?;
     let row = row.map(|row| (row.code.hash, row.cancels(), block.code.bytes_to_load(&row.code)));
     let (code_hash, cancels, bytes_to_load) = row.unwrap_or((Hash::ZERO, 0, 0));
-    let bytes_borne = block.coming.share(code_hash, bytes_to_load);
-    let most = estimates::of_first_run(world, bytes_borne, call.max_units);
-    let units = call.max_units.min(block.first_step.to_units()).0;
-    let is_due = row.is_some() && !world.would_wait(contract)?;
-    let for_cheaper = if is_due { block.coming.reach(world, code_hash, call.max_units) } else { 0 };
-    let needed = (ROOM * most).max(2 * block.dearest_unit * units) + for_cheaper;
-    // The cheaper ones get a part of the first half too, since the second may be too small for them all.
-    let offered = block.effort.offered();
-    let has_room = block.effort.left() > needed.min(offered / 2 + for_cheaper.min(offered / 4));
+    let new = NewCall { code: row.map(|_| code_hash), bytes_to_load, max_units: call.max_units };
+    let is_due = row.is_none() || !world.would_wait(contract)?;
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
     let prices = world.charter.rules;
     call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, flags });
-    // A call to no contract has no line to wait in, and fails at once.
-    let (lane, wait) = if row.is_none() || has_room && is_due {
-        let (left, before) = (block.effort.left(), block.effort.unforeseen());
+    let (lane, wait) = if is_due && new.has_room(block) {
+        let before = Before::of(&block.effort);
         let tried = begin(block, &call, input, false)?;
-        // Nothing foretells a run's bytes or depth. So the first such run must not take the second
-        // half, and later calls are judged by it.
-        let (unforeseen, quarter) =
-            (block.effort.unforeseen() - before, block.effort.offered() / 4);
-        if unforeseen > SURPRISE * most {
-            block.dearest_unit = block.dearest_unit.max(unforeseen / units.max(1));
-        }
-        if left > 2 * quarter && unforeseen > quarter {
-            block.effort.restore_quarter();
-        }
+        new.has_run(block, before);
         match tried {
             Tried::Began => return Ok(()),
             Tried::NoPlace => (lane_for_place(&block.world, &call), Wait::Place),
@@ -111,6 +89,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
             }
         }
     } else {
+        let world = &mut block.world;
         let wait =
             world.lock(contract)?.map_or(Wait::Line, |computation| Wait::Lock { computation });
         (lane_for_turn(world, &call)?, wait)

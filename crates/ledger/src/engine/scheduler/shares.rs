@@ -178,19 +178,37 @@ pub(crate) fn extend(block: &mut Block) -> Result<()> {
     Ok(())
 }
 
-/// Applies the new transactions. Their handling has the first claim on their share, and their calls the rest.
-pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
-    let (shares, ahead) = (Shares::of(&block.world), block.effort.spent());
-    let share = shares.new.min(shares.block.saturating_sub(ahead));
-    let weight = block.effort.spend_on_handling(transactions);
-    block.effort.offer(share.saturating_sub(block.effort.spent() - ahead).max(shares.new_calls));
+/// The effort for the new calls of a block that has applied no transaction yet. The `handling` of its
+/// transactions has the first claim on their share.
+pub(crate) fn for_new_calls(block: &Block, handling: Units) -> u64 {
+    let shares = Shares::of(&block.world);
+    let share = shares.new.min(shares.block.saturating_sub(block.effort.spent()));
+    share.saturating_sub(block.world.rulebook.rates.handling * handling.0).max(shares.new_calls)
+}
+
+/// Offers that to the calls among all the new transactions, and gives their handling.
+pub(crate) fn offer_to_new(block: &mut Block, transactions: &[&Transaction]) -> Result<Units> {
+    let handling = transactions.iter().map(|it| it.handling()).sum();
+    block.effort.offer(for_new_calls(block, handling));
     block.coming = Coming::of(&mut block.world, &block.code, transactions)?;
+    Ok(handling)
+}
+
+/// Records what the next block must give way by.
+pub(crate) fn leave_debts(block: &mut Block, handling: Units) -> Result<()> {
+    let World { rulebook, charter, facts, .. } = &mut block.world;
+    let excess = Scale::excess(handling.min(charter.params.ordinary_units));
+    facts
+        .set_debts(Debts { pages: block.freezing.debt(), effort: rulebook.rates.handling * excess })
+}
+
+/// Applies the new transactions. [`crate::Parts`] must give the same.
+pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
+    let handling = offer_to_new(block, transactions)?;
     block.apply_all(transactions)?;
     if block.has_cancelled_a_lock {
-        block.effort.offer(block.effort.left().min(shares.new_calls));
+        block.effort.offer(block.effort.left().min(Shares::of(&block.world).new_calls));
         release(block, FREED_AT_ONCE)?;
     }
-    let World { rulebook, charter, facts, .. } = &mut block.world;
-    let effort = rulebook.rates.handling * Scale::excess(weight.min(charter.params.ordinary_units));
-    facts.set_debts(Debts { pages: block.freezing.debt(), effort })
+    leave_debts(block, handling)
 }

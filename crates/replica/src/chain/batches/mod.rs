@@ -16,6 +16,8 @@ use marrowgate_types::{
     BYTES_PER_UNIT, BatchHash, BatchKind, Epoch, Height, Params, ProducerId, Transaction, Units,
 };
 
+use marrowgate_wire::{ShortName, short_name};
+
 use self::cancels::{Cancels, named};
 pub(crate) use self::checked::Checked;
 use self::fetched::Fetched;
@@ -140,7 +142,15 @@ impl Batches {
         self.entries.get(&hash).map(|entry| entry.batch.clone())
     }
 
-    /// The same for a block that names the batch, which may also have been fetched.
+    /// A batch whose hash begins so.
+    pub(crate) fn find(&self, name: ShortName) -> Option<HeldBatch> {
+        let mut least = BatchHash([0; 32]);
+        least.0[..name.len()].copy_from_slice(&name);
+        let (&hash, entry) = self.entries.range(least..).next()?;
+        (short_name(hash) == name).then(|| entry.batch.clone())
+    }
+
+    /// A batch that a block names, which may also have been fetched.
     pub(crate) fn get_named(&self, hash: BatchHash) -> Option<HeldBatch> {
         self.get(hash).or_else(|| self.fetched.get(hash))
     }
@@ -395,34 +405,86 @@ impl Batches {
         }
     }
 
-    /// The batches for a block of at most `budget`, in the order of their arrival, without those
-    /// that its ancestors have `taken`. `turn` rotates which author goes first. Beside them are the
-    /// cancels of their transactions that they lack, which the block must hold too.
+    /// The batches for a block of at most `budget`, without those that its ancestors have `taken`. Those that
+    /// it has `named` come first, and the rest in the order of their arrival. `turn` rotates which author goes
+    /// first. Beside them are the cancels of their transactions that they lack, which the block must hold too.
     pub(crate) fn choose(
         &self,
+        named: &[BatchHash],
         budget: Units,
         taken: &BTreeSet<BatchHash>,
         turn: u64,
     ) -> (Vec<BatchHash>, Vec<Transaction>) {
+        let mut choice = self.share_out(named, budget, taken, turn);
+        for kind in BatchKind::ALL.into_iter().filter(|&kind| kind != BatchKind::Ordinary) {
+            choice.fill(kind, budget, MAX_BLOCK_BATCHES);
+        }
+        let batches = [choice.named.clone(), choice.unnamed()].concat();
+        (batches, choice.cancels.into_copies())
+    }
+
+    /// The batches that may be named next, and their weight. No kind goes beyond its share yet, since
+    /// ordinary batches are still coming.
+    pub(crate) fn choose_part(
+        &self,
+        named: &[BatchHash],
+        budget: Units,
+        taken: &BTreeSet<BatchHash>,
+        turn: u64,
+    ) -> (Vec<BatchHash>, Units) {
+        let next = self.share_out(named, budget, taken, turn).unnamed();
+        let weight = next.iter().map(|hash| self.entries[hash].weight).sum();
+        (next, weight)
+    }
+
+    /// Gives each kind its share of a block, and ordinary batches the rest.
+    fn share_out<'a>(
+        &'a self,
+        named: &[BatchHash],
+        budget: Units,
+        taken: &'a BTreeSet<BatchHash>,
+        turn: u64,
+    ) -> Choice<'a> {
         let (chosen, weight, waiting_bulk) = Default::default();
         let untaken = self.entries.values().filter(|it| !taken.contains(&it.batch.hash()));
         let cancels = Cancels::among(untaken, &self.epoch.params);
-        let mut choice =
-            Choice { batches: self, taken, cancels, turn, chosen, weight, waiting_bulk };
+        let mut choice = Choice {
+            batches: self,
+            taken,
+            cancels,
+            turn,
+            named: Vec::new(),
+            chosen,
+            weight,
+            waiting_bulk,
+        };
+        let mut had = BTreeMap::<BatchKind, (Units, usize)>::new();
+        for entry in named.iter().filter_map(|hash| self.entries.get(hash)) {
+            if !choice.chosen.contains_key(&entry.arrival)
+                && choice.add(entry, budget, true).is_some()
+            {
+                choice.named.push(entry.batch.hash());
+                let (weight, count) = had.entry(entry.batch.kind()).or_default();
+                (*weight, *count) = (*weight + entry.weight, *count + 1);
+            }
+        }
         for (kind, share) in [
             (BatchKind::Reserved, URGENT_SHARE),
             (BatchKind::Cancels, URGENT_SHARE),
             (BatchKind::Urgent, URGENT_SHARE),
             (BatchKind::Waiting, WAITING_SHARE),
         ] {
-            let most = choice.chosen.len() + MAX_BLOCK_BATCHES / share as usize;
-            choice.fill(kind, budget.min(choice.weight + Units(budget.0 / share)), most);
+            let (weight, count) = had.get(&kind).copied().unwrap_or_default();
+            let most =
+                choice.chosen.len() + (MAX_BLOCK_BATCHES / share as usize).saturating_sub(count);
+            choice.fill(
+                kind,
+                budget.min(choice.weight + Units(budget.0 / share).saturating_sub(weight)),
+                most,
+            );
         }
         choice.fill(BatchKind::Ordinary, budget, MAX_BLOCK_BATCHES);
-        for kind in BatchKind::ALL.into_iter().filter(|&kind| kind != BatchKind::Ordinary) {
-            choice.fill(kind, budget, MAX_BLOCK_BATCHES);
-        }
-        (choice.chosen.into_values().collect(), choice.cancels.into_copies())
+        choice
     }
 }
 
@@ -431,6 +493,8 @@ struct Choice<'a> {
     taken: &'a BTreeSet<BatchHash>,
     cancels: Cancels<'a>,
     turn: u64,
+    /// Those of the chosen that were named before, in that order.
+    named: Vec<BatchHash>,
     /// By arrival.
     chosen: BTreeMap<u64, BatchHash>,
     /// Of those, and of the cancels that are copied for them.
@@ -439,6 +503,11 @@ struct Choice<'a> {
 }
 
 impl<'a> Choice<'a> {
+    fn unnamed(&self) -> Vec<BatchHash> {
+        let named = BTreeSet::from_iter(&self.named);
+        self.chosen.values().filter(|hash| !named.contains(hash)).copied().collect()
+    }
+
     /// Adds batches of `kind` up to `limit`, always from the author who has been given least. The
     /// cancels that are copied for a batch count as given to its author.
     fn fill(&mut self, kind: BatchKind, limit: Units, most: usize) {

@@ -78,7 +78,7 @@ impl Leader {
 
     /// The block's batches, and last the one of the cancels that it has copied, if any.
     fn choose(&self, turn: u64) -> Vec<HeldBatch> {
-        let (chosen, copies) = self.batches.choose(BLOCK, &BTreeSet::new(), turn);
+        let (chosen, copies) = self.batches.choose(&[], BLOCK, &BTreeSet::new(), turn);
         let copies = Some(copies).filter(|it| !it.is_empty());
         let copies =
             copies.map(|it| HeldBatch::new(Batch::new(ProducerId(0), BatchKind::Cancels, it)));
@@ -356,4 +356,21 @@ fn among_sixty_authors_of_waiting_calls_each_is_served_within_nine_blocks() {
         }
     }
     assert_eq!(unserved, BTreeSet::new());
+}
+
+#[test]
+fn named_batches_come_first_and_leave_latecomers_their_turn_and_each_kind_its_share() {
+    let (mut leader, taken, mut named) = (Leader::new(), BTreeSet::new(), Vec::new());
+    (0..400).for_each(|_| leader.receive_call(1));
+    for _ in 0..3 {
+        named.extend(leader.batches.choose_part(&named, Units(BLOCK.0 * 3 / 4), &taken, 0).0);
+        leader.flood(2, BatchKind::Ordinary, 1);
+    }
+    leader.receive(3, BatchKind::Ordinary, 9_000);
+    leader.receive(3, BatchKind::Reserved, 8_000);
+    let (chosen, _) = leader.batches.choose(&named, BLOCK, &taken, 0);
+    assert!(chosen.starts_with(&named));
+    let block = Vec::from_iter(chosen.iter().map(|&hash| leader.batches.get(hash).unwrap()));
+    assert_eq!([weight(&block, waiting), weight(&block, by(3))], [BLOCK.0 / 8 / 144 * 144, 17_000]);
+    assert!(weight(&block, |_| true) <= BLOCK.0);
 }
