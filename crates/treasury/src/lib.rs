@@ -6,6 +6,7 @@
 //! Bind an approval with [`on`] to what its officer saw, and sign it with its [`approval_nonce`].
 
 mod accounts;
+mod addressed;
 mod ahead;
 mod attempt;
 pub mod bank;
@@ -37,6 +38,7 @@ mod reader;
 mod respelling;
 mod review;
 mod roster;
+mod scan;
 pub mod secret;
 pub mod sheet;
 mod sides;

@@ -3,7 +3,8 @@
 //! The chunks depend only on the rows and on the record date, and not on the order of the file. So
 //! officers who each have a copy approve the same root, and an upload resumes with no local record.
 //!
-//! A row takes about 45 bytes here, and 28 more if its member has no account, and nothing is read of the register but the listed ids.
+//! A row takes about 45 bytes here, and 28 more if its member has no account, and 12 more
+//! if the list is so long that the whole register is read in place of looking up each id.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -13,9 +14,11 @@ use marrowgate_treasury_types::{ListRows, MAX_LIST_CHUNK_BYTES};
 use marrowgate_types::{Address, Amount, Call, Hash, Units};
 
 use crate::accounts::in_order_of_joining;
+use crate::addressed::Addressed;
 use crate::batch::NAMES_PER_VIEW;
 use crate::merkle::Tree;
 use crate::sheet::{BadRows, Mistake, SheetErrors};
+use crate::twins::{Holders, Twins};
 use crate::{
     Ahead, Cause, Error, Fate, List, ListChunk, ListRow, NOBODY, Order, Part, Payee, PaymentKind,
     Reader, Sender, Treasury, Who, units,
@@ -26,6 +29,8 @@ pub(crate) const IDS_PER_VIEW: usize = 900;
 pub(crate) const VIEWS_AT_ONCE: usize = 8;
 /// Lookups that fail are lost, so for each so many rows they wait once more as long for a strained node.
 const ROWS_PER_PATIENCE: u64 = 500_000;
+/// A list with a row for one in so many members is looked up by reading the whole register.
+const MEMBERS_PER_ROW: u64 = 4;
 /// How often the ids are looked up again, if the register changes meanwhile.
 const ATTEMPTS: usize = 5;
 /// Each row with another's address takes two views to find, so the search ends at this many.
@@ -116,6 +121,13 @@ pub enum SharedIds {
     PayLatest,
 }
 
+/// A list's rows, and what a reading of the whole register has found of them.
+#[derive(Clone, Copy)]
+struct Rows<'a, 'b> {
+    listed: &'a Listed,
+    holders: Option<&'b Holders>,
+}
+
 /// A list as the fund takes it.
 pub struct ListPlan<'a> {
     order: Order,
@@ -162,21 +174,22 @@ impl<'a> ListPlan<'a> {
             (rows, [order.amount, withheld, retained]) == (listed.rows(), listed.sums)
                 && paid.as_ref().is_none_or(|paid| paid == order)
         };
+        let (twins, holders) = if listed.rows() * MEMBERS_PER_ROW >= reader.summary().await?.members
+        {
+            let (twins, holders) = reader.twins_and_holders(listed.ids(), &mut progress).await?;
+            (Some(twins), holders)
+        } else {
+            (None, None)
+        };
+        let rows = Rows { listed, holders: holders.as_ref() };
         let mut begun = reader.uploads(id).await?;
         begun.sort_by_key(|upload| std::cmp::Reverse(upload.time_ms));
         for order in begun.iter().map(|upload| &upload.order).filter(|order| may_be_it(order)) {
-            match Self::look_up(
-                reader,
-                id,
-                listed,
-                SharedIds::PayLatest,
-                Some(order),
-                &mut progress,
-            )
-            .await
+            match Self::look_up(reader, id, rows, SharedIds::PayLatest, Some(order), &mut progress)
+                .await
             {
                 Ok(plan) if plan.order == *order => {
-                    if paid.is_some() || plan.still_stands(reader, &mut progress).await? {
+                    if paid.is_some() || plan.still_stands(reader, rows, &mut progress).await? {
                         return Ok(plan);
                     }
                 }
@@ -187,15 +200,19 @@ impl<'a> ListPlan<'a> {
         if paid.is_some() {
             return Err(Error::PaidOtherwise(id.into()));
         }
-        refuse_doubtful_ids(reader, listed, shared, &mut progress).await?;
+        let twins = match twins {
+            Some(twins) => twins,
+            None => reader.twins(listed.ids(), &mut progress).await?,
+        };
+        refuse_doubtful_ids(reader, listed, shared, &twins).await?;
         refuse_others_addresses(reader, listed).await?;
         for _ in 1..ATTEMPTS {
-            match Self::look_up(reader, id, listed, shared, None, &mut progress).await {
+            match Self::look_up(reader, id, rows, shared, None, &mut progress).await {
                 Err(Error::KeepsChanging) => {}
                 planned => return planned,
             }
         }
-        Self::look_up(reader, id, listed, shared, None, &mut progress).await
+        Self::look_up(reader, id, rows, shared, None, &mut progress).await
     }
 
     /// Whether this unpaid upload is being paid or is before the board, or else was not revoked and has no
@@ -203,6 +220,7 @@ impl<'a> ListPlan<'a> {
     async fn still_stands(
         &self,
         reader: &Reader,
+        rows: Rows<'a, '_>,
         progress: &mut impl FnMut(u64, u64),
     ) -> Result<bool, Error> {
         if Ahead::read(reader).await?.payments.iter().any(|it| it.0 == self.order) {
@@ -214,7 +232,7 @@ impl<'a> ListPlan<'a> {
             Fate::Revoked => return Ok(false),
             Fate::Lapsed | Fate::Unknown => {}
         }
-        match Self::look_up(reader, id, self.listed, SharedIds::Refuse, None, progress).await {
+        match Self::look_up(reader, id, rows, SharedIds::Refuse, None, progress).await {
             Err(Error::Sheet(_) | Error::KeepsChanging) => Ok(false),
             today => today.map(|_| true),
         }
@@ -223,23 +241,31 @@ impl<'a> ListPlan<'a> {
     async fn look_up(
         reader: &Reader,
         id: &str,
-        listed: &'a Listed,
+        Rows { listed, holders }: Rows<'a, '_>,
         shared: SharedIds,
         upload: Option<&Order>,
         progress: &mut impl FnMut(u64, u64),
     ) -> Result<Self, Error> {
+        let (revision, _) = reader.payees(upload, &[]).await?;
+        let (mut placing, mut is_placed) = (Placing::of(listed), vec![false; listed.starts.len()]);
+        if let Some(Holders { rows, .. }) = holders.filter(|it| it.revision == revision) {
+            for (address, row) in (0..rows.len()).map(|at| rows.get(at)) {
+                placing.add(std::iter::once((row as u32, Payee::At(address))));
+                is_placed[row] = true;
+            }
+        }
+        let unplaced = (0..listed.rows() as u32).filter(|&row| !is_placed[row as usize]);
         let id_of = |row: u32| listed.id(listed.starts[row as usize]);
         // In the register's own order, a node reads each part of it once.
-        let rows = Vec::from_iter(in_order_of_joining(&id_of, 0..listed.rows() as u32));
+        let rows = Vec::from_iter(in_order_of_joining(&id_of, unplaced));
         let ask = |rows: &[u32]| {
             let (ids, rows) = (Vec::from_iter(rows.iter().copied().map(id_of)), rows.to_vec());
             async move { Ok::<_, Error>((rows, payees(reader, upload, &ids, shared).await?)) }
         };
         let mut answers = stream::iter(rows.chunks(IDS_PER_VIEW)).map(ask).buffered(VIEWS_AT_ONCE);
-        let (mut placing, mut first_revision) = (Placing::of(listed), None);
         while let Some(answer) = answers.next().await {
-            let (asked, (revision, payees)) = answer?;
-            if *first_revision.get_or_insert(revision) != revision {
+            let (asked, (answered_at, payees)) = answer?;
+            if answered_at != revision {
                 return Err(Error::KeepsChanging);
             } else if payees.len() != asked.len() {
                 return Err(Error::BadReply("payees".into()));
@@ -247,7 +273,7 @@ impl<'a> ListPlan<'a> {
             placing.add(asked.into_iter().zip(payees));
             progress(placing.placed as u64, listed.rows());
         }
-        Ok(placing.finish(id, first_revision.unwrap_or(0), &Cut::read(reader, upload).await?)?)
+        Ok(placing.finish(id, revision, &Cut::read(reader, upload).await?)?)
     }
 
     /// The plan of rows that each [state](Listed::state) the address at which they are paid.
@@ -347,9 +373,9 @@ async fn refuse_doubtful_ids(
     reader: &Reader,
     listed: &Listed,
     shared: SharedIds,
-    progress: impl FnMut(u64, u64),
+    twins: &Twins,
 ) -> Result<(), Error> {
-    let (twins, mut bad_rows) = (reader.twins(listed.ids(), progress).await?, BadRows::default());
+    let mut bad_rows = BadRows::default();
     let have_rows = BTreeSet::from_iter(listed.ids().filter(|&id| twins.contains_key(id)));
     let reused = match shared {
         SharedIds::Refuse => reader.reused_ids(listed.ids()).await?,
@@ -435,44 +461,6 @@ async fn payees(
     Ok((revision, payees))
 }
 
-/// Rows with their addresses. Members' accounts differ only in their last four bytes, and share the rest.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-struct Addressed {
-    /// Which head a row's address has, its other bytes, and the row's position in the file.
-    rows: Vec<(u32, [u8; 4], u32)>,
-    heads: Vec<[u8; 28]>,
-    account_head: u32,
-}
-
-impl Addressed {
-    fn push(&mut self, address: Address, row: usize) {
-        let (head, tail) = (address.0.as_chunks().0[0], address.0.as_chunks().0[7]);
-        let mut at = self.account_head;
-        if self.heads.get(at as usize) != Some(&head) {
-            at = self.heads.len() as u32;
-            self.heads.push(head);
-            self.account_head = address.as_member().map_or(self.account_head, |_| at);
-        }
-        self.rows.push((at, tail, row as u32));
-    }
-
-    fn sort(&mut self) {
-        self.rows
-            .sort_unstable_by_key(|&(head, tail, row)| (&self.heads[head as usize], tail, row));
-    }
-
-    fn get(&self, at: usize) -> (Address, usize) {
-        let ((head, tail, row), mut address) = (self.rows[at], NOBODY);
-        address.0[..28].copy_from_slice(&self.heads[head as usize]);
-        address.0[28..].copy_from_slice(&tail);
-        (address, row as usize)
-    }
-
-    fn len(&self) -> usize {
-        self.rows.len()
-    }
-}
-
 /// Where a list's chunks end.
 enum Cut {
     /// After as many rows as a first run of this many units can load.
@@ -518,8 +506,7 @@ struct Placing<'a> {
 
 impl<'a> Placing<'a> {
     fn of(listed: &'a Listed) -> Self {
-        let rows =
-            Addressed { rows: Vec::with_capacity(listed.starts.len()), ..Addressed::default() };
+        let rows = Addressed::with_capacity(listed.starts.len());
         Self { listed, placed: 0, rows, bad_rows: BadRows::default() }
     }
 

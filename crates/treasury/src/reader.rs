@@ -12,17 +12,14 @@ use crate::export::Gathered;
 use crate::{
     Ballot, BallotAction, BallotDetails, BallotRules, Basis, Digest, Dividend, Error, Excerpt,
     Former, FundAction, Identity, Import, LastVote, LoadedChunk, Member, Officers, Order, Page,
-    Particulars, Payee, Payment, Piece, Post, Proposal, ProposalId, Prospect, Question, RecordDate,
-    RegisterAction, Row, ShareTransfer, Slate, Standing, StatementLine, Summary, Tally, Treasury,
-    Upload, Who, on,
+    Particulars, Payee, Payment, PaymentKind, Piece, Post, Proposal, ProposalId, Prospect,
+    Question, RecordDate, RegisterAction, Row, ShareTransfer, Slate, Standing, StatementLine,
+    Summary, Tally, Treasury, Upload, Who, on, share_of,
 };
 
 /// How often the register is read, when it changes in the middle of each reading.
 pub(crate) const ATTEMPTS: usize = 30;
 
-/// What comes before an address in the keys of the register's members. In every release, their values
-/// begin with the shares and the id.
-const HOLDINGS: &[u8] = b"h";
 /// What comes before a ballot's number in the keys of its votes.
 const VOTES: &[u8] = b"v";
 
@@ -220,40 +217,6 @@ impl Reader {
     /// Every member, in the order of their addresses.
     pub async fn members(&self) -> Result<Vec<Member>> {
         self.whole(self.treasury.register, "members", &()).await
-    }
-
-    /// Hands over every member in the order of their addresses, and keeps none. The register may change meanwhile.
-    /// `progress` hears how many of how many have been read.
-    pub async fn each_member(
-        &self,
-        mut visit: impl FnMut(Member),
-        mut progress: impl FnMut(u64, u64),
-    ) -> Result<()> {
-        let fetch = |from: Vec<u8>| {
-            let (client, register) = (self.client.clone(), self.treasury.register);
-            // A task of its own, so that the node makes the next page while this one is visited.
-            tokio::spawn(async move { client.storage(register, HOLDINGS, &from).await })
-        };
-        let summary = self.summary().await?;
-        let (total, mut read, mut next) = (summary.members, 0, Some(fetch(Vec::new())));
-        while let Some(fetching) = next {
-            let mut page = fetching.await.expect("fetching a page does not panic")?;
-            next = page.next.take().map(fetch);
-            let visited = page.each(|key, mut holding| {
-                let address = Address(key.strip_prefix(HOLDINGS)?.try_into().ok()?);
-                let (shares, id) = BorshDeserialize::deserialize(&mut holding).ok()?;
-                visit(Member { id, address, shares });
-                read += 1;
-                Some(())
-            });
-            visited.ok_or_else(|| Error::BadReply("storage".into()))?;
-            progress(total.min(read), total);
-        }
-        // An upgrade by the board may have moved the members elsewhere.
-        if read != total && self.summary().await? == summary {
-            return Err(Error::BadReply("storage".into()));
-        }
-        Ok(())
     }
 
     /// Every address that a member has left, in order.
@@ -458,12 +421,43 @@ impl Reader {
     async fn dividend(&self, order: &Order, is_paid: bool, members: u64) -> Result<Dividend> {
         for _ in 0..ATTEMPTS {
             let mut gathered = Gathered::for_rows(members);
-            match self.each_row(order, is_paid, |row| gathered.add(row)).await {
+            match self.gather(order, is_paid, &mut gathered).await {
                 Err(Error::KeepsChanging) => {}
                 read => return read.and_then(|()| gathered.into_dividend(order)),
             }
         }
         Err(Error::KeepsChanging)
+    }
+
+    /// Reads a dividend's rows. If they go by the register as it is now, all but the first page are worked
+    /// out from its storage, which is several times quicker than the fund's view.
+    async fn gather(&self, order: &Order, is_paid: bool, gathered: &mut Gathered) -> Result<()> {
+        let first = match is_paid {
+            true => self.paid_rows(&order.id, None, MAX_PAGE).await?,
+            false => self.rows_to_pay(order, None, MAX_PAGE).await?,
+        };
+        let Summary { revision, total_shares, .. } = self.summary().await?;
+        let is_plain = matches!(order.kind, PaymentKind::Dividend | PaymentKind::DividendWith(_));
+        let terms = order.kind.terms().filter(|it| it.are_sound() && total_shares > 0);
+        let Some(terms) = terms.filter(|_| is_plain && first.revision == revision) else {
+            return self.each_row(order, is_paid, |row| gathered.add(row)).await;
+        };
+        let (mut funds_rows, mut outcome) = (first.items.into_iter(), Ok(()));
+        let mut add = |member: Member| match funds_rows.next() {
+            Some(row) if row.member == member => gathered.add(row),
+            None if u128::from(member.shares) <= total_shares => {
+                let part = terms.portion(share_of(order.amount, member.shares, total_shares));
+                gathered.add(Row { withheld: part.withheld, ..Row::plain(0, member, part.paid) })
+            }
+            _ => Err(Error::RowsDoNotAddUp),
+        };
+        let visit = |member| {
+            if outcome.is_ok() {
+                outcome = add(member);
+            }
+        };
+        let read_at = self.each_member(visit, |_, _| ()).await?;
+        if read_at == Some(revision) { outcome } else { Err(Error::KeepsChanging) }
     }
 
     /// A member's part in every dividend, oldest first.

@@ -11,10 +11,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashTable;
 use marrowgate_types::Address;
 
+use crate::addressed::Addressed;
 use crate::list::{IDS_PER_VIEW, VIEWS_AT_ONCE};
 use crate::sheet::changes::MAX_PADDED_DIGITS;
 use crate::table::number::{DECIMAL_MARKS, is_digits};
-use crate::{Cause, Error, Payee, Reader};
+use crate::{Cause, Error, Member, Payee, Reader};
 
 /// About so many members are read in the time that it takes to look one up.
 const READS_PER_LOOK_UP: u64 = 100;
@@ -81,6 +82,15 @@ fn spellings(id: &str) -> Option<Vec<String>> {
         .then(|| (0..1 << letters.len()).map(spelling).collect())
 }
 
+/// The twins of each id that has any.
+pub(crate) type Twins = HashMap<String, Vec<String>>;
+
+/// The rows of a file whose id is a member's at this revision, and was never anyone else's.
+pub(crate) struct Holders {
+    pub(crate) revision: u64,
+    pub(crate) rows: Addressed,
+}
+
 /// An id of the file, and another spelling of it.
 type Pair<'a> = (&'a str, String);
 
@@ -96,6 +106,53 @@ fn all_pairs<'a>(ids: &[&'a str], most: u64) -> Option<Vec<Pair<'a>>> {
     Some(pairs)
 }
 
+/// A file's ids, against which those of the register are held one by one.
+struct Search<'a, 'b> {
+    ids: &'b [&'a str],
+    hasher: RandomState,
+    /// Positions in `ids`, by what all spellings have in common.
+    rows: HashTable<u32>,
+    shapes: BTreeSet<Option<u128>>,
+    pairs: BTreeSet<Pair<'a>>,
+}
+
+impl<'a, 'b> Search<'a, 'b> {
+    fn of(ids: &'b [&'a str]) -> Self {
+        let (hasher, mut rows) = (RandomState::new(), HashTable::with_capacity(ids.len()));
+        let hash = |&row: &u32| hasher.hash_one(plain(ids[row as usize]));
+        let mut shapes = BTreeSet::new();
+        for (row, id) in (0..).zip(ids) {
+            rows.insert_unique(hash(&row), row, hash);
+            shapes.insert(shape(id));
+        }
+        Self { ids, hasher, rows, shapes, pairs: BTreeSet::new() }
+    }
+
+    /// Pairs `other` with the ids of which it is another spelling.
+    fn pair(&mut self, other: &str) {
+        // Most files write every id in one way, and a member who is written so is no twin of any.
+        if self.shapes.len() == 1 && shape(other).is_some_and(|it| self.shapes.contains(&Some(it)))
+        {
+            return;
+        }
+        let common = plain(other);
+        let alike = self.rows.iter_hash(self.hasher.hash_one(&common));
+        let alike = alike.map(|&row| self.ids[row as usize]);
+        let alike = alike.filter(|&id| id != other && plain(id) == common);
+        self.pairs.extend(alike.map(|id| (id, other.to_owned())));
+    }
+
+    /// The rows that have this very id.
+    fn rows_of(&self, id: &str) -> impl Iterator<Item = usize> {
+        let alike = self.rows.iter_hash(self.hasher.hash_one(plain(id)));
+        alike.map(|&row| row as usize).filter(move |&row| self.ids[row] == id)
+    }
+
+    fn into_pairs(self) -> Vec<Pair<'a>> {
+        self.pairs.into_iter().collect()
+    }
+}
+
 impl Reader {
     /// The twins of each of these ids that is known and has any. `progress` hears how many members of how many are searched.
     pub async fn twins(
@@ -103,8 +160,31 @@ impl Reader {
         ids: impl Iterator<Item = &str>,
         progress: impl FnMut(u64, u64),
     ) -> Result<HashMap<String, Vec<String>>, Error> {
-        let mut twins = HashMap::<_, Vec<_>>::new();
-        let pairs = self.known_pairs(Vec::from_iter(ids), progress).await?;
+        self.twins_among(self.known_pairs(Vec::from_iter(ids), progress).await?).await
+    }
+
+    /// The same by reading the whole register, with the ids' holders unless it changes meanwhile.
+    pub(crate) async fn twins_and_holders(
+        &self,
+        ids: impl Iterator<Item = &str>,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<(Twins, Option<Holders>), Error> {
+        let ids = Vec::from_iter(ids);
+        let mut search = Search::of(&ids);
+        let mut rows = Addressed::with_capacity(ids.len());
+        let (left_at, left) = self.left_ids().await?;
+        let visit = |Member { id, address, .. }| {
+            search.pair(&id);
+            search.rows_of(&id).filter(|_| !left.has(&id)).for_each(|row| rows.push(address, row));
+        };
+        let revision = self.each_member(visit, progress).await?.filter(|&it| Some(it) == left_at);
+        self.former().await?.iter().for_each(|it| search.pair(&it.id));
+        let twins = self.twins_among(search.into_pairs()).await?;
+        Ok((twins, revision.map(|revision| Holders { revision, rows })))
+    }
+
+    async fn twins_among(&self, pairs: Vec<Pair<'_>>) -> Result<Twins, Error> {
+        let mut twins = Twins::new();
         let ids = Vec::from_iter(pairs.iter().flat_map(|(id, other)| [*id, other]));
         let payees = self.each_payee(&ids).await?;
         for ((id, other), &[own, theirs]) in pairs.into_iter().zip(payees.as_chunks().0) {
@@ -144,7 +224,10 @@ impl Reader {
         let Some(pairs) =
             all_pairs(&ids, self.summary().await?.members / READS_PER_LOOK_UP + FEW_LOOK_UPS)
         else {
-            return self.search(ids, progress).await;
+            let mut search = Search::of(&ids);
+            self.each_member(|member| search.pair(&member.id), progress).await?;
+            self.former().await?.iter().for_each(|it| search.pair(&it.id));
+            return Ok(search.into_pairs());
         };
         let payees = self.each_payee(&Vec::from_iter(pairs.iter().map(|it| &*it.1))).await?;
         Ok(pairs
@@ -153,35 +236,6 @@ impl Reader {
             .filter(|it| it.1 != Payee::Unknown)
             .map(|it| it.0)
             .collect())
-    }
-
-    /// The same by reading the whole register.
-    async fn search<'a>(
-        &self,
-        ids: Vec<&'a str>,
-        progress: impl FnMut(u64, u64),
-    ) -> Result<Vec<Pair<'a>>, Error> {
-        let (hasher, mut rows) = (RandomState::new(), HashTable::with_capacity(ids.len()));
-        let hash = |&row: &u32| hasher.hash_one(plain(ids[row as usize]));
-        let mut shapes = BTreeSet::new();
-        for (row, id) in (0..).zip(&ids) {
-            rows.insert_unique(hash(&row), row, hash);
-            shapes.insert(shape(id));
-        }
-        let mut pairs = BTreeSet::new();
-        let mut visit = |other: &str| {
-            // Most files write every id in one way, and a member who is written so is no twin of any.
-            if shapes.len() == 1 && shape(other).is_some_and(|it| shapes.contains(&Some(it))) {
-                return;
-            }
-            let common = plain(other);
-            let alike = rows.iter_hash(hasher.hash_one(&common)).map(|&row| ids[row as usize]);
-            let alike = alike.filter(|&id| id != other && plain(id) == common);
-            pairs.extend(alike.map(|id| (id, other.to_owned())));
-        };
-        self.each_member(|member| visit(&member.id), progress).await?;
-        self.former().await?.iter().for_each(|it| visit(&it.id));
-        Ok(pairs.into_iter().collect())
     }
 
     /// Where the last member to have each id is paid.

@@ -1,7 +1,7 @@
 //! Lists, and dividends with terms and a record date.
 
 use marrowgate_treasury::sheet::list::{self, ListOptions};
-use marrowgate_treasury::{ListPlan, SharedIds};
+use marrowgate_treasury::{Dividend, ListPlan, Order, PaymentKind, SharedIds};
 
 use super::*;
 
@@ -272,4 +272,42 @@ fn officers_who_run_one_nameless_withdrawal_pay_it_once_whenever_they_do() {
     block_on(client.send(&second, Wait::FINAL, |_| {})).unwrap();
     office.refuses("member", &withdraw, "was paid in the last");
     assert_eq!(office.balance(roofer), Amount(7_000_000));
+}
+
+#[test]
+fn reading_the_registers_storage_gives_what_its_views_give() {
+    let (office, all) = (Office::open(), members(2_500));
+    let treasury = office.create(&all);
+    // The id m00003 passes to another member, and nobody leaves.
+    office.run("ann", &format!("treasury rename {treasury} m00003 renamed"));
+    office.run("ann", &format!("treasury rename {treasury} m00004 m00003"));
+    let client = office.network.client(0);
+    let reader = block_on(Reader::open(&client, treasury)).unwrap();
+
+    let order = Order { id: "d".into(), kind: PaymentKind::Dividend, amount: Amount(999_999_937) };
+    let mut rows = Vec::new();
+    let viewed = reader.each_row(&order, false, |row| {
+        rows.push(row);
+        Ok::<_, marrowgate_treasury::Error>(())
+    });
+    block_on(viewed).unwrap();
+    assert_eq!(rows.len(), all.len());
+    assert_eq!(
+        block_on(reader.dry_run(&order)).unwrap(),
+        Dividend::of_order(&order, rows).unwrap()
+    );
+
+    let ids = all.iter().map(|it| &it.id).filter(|&id| id != "m00004");
+    let text =
+        String::from("member,amount\n") + &String::from_iter(ids.map(|id| format!("{id},1\n")));
+    let options = ListOptions { rows: 2_499, total: Amount(2_499), ..Default::default() };
+    let listed = list::read(text.as_bytes(), &options).unwrap();
+    let read = |shared| block_on(ListPlan::read(&reader, "l", &listed, shared, |_, _| ()));
+    let refusal = read(SharedIds::Refuse).err().expect("an id has been two members'");
+    assert!(refusal.to_string().contains("m00003"), "{refusal}");
+    let revision = block_on(reader.summary()).unwrap().revision;
+    let payees = block_on(reader.each_payee(&Vec::from_iter(listed.ids()))).unwrap();
+    let first_run = block_on(client.params()).unwrap().first_run_units();
+    let by_views = ListPlan::new("l", &listed, (revision, payees), first_run).unwrap();
+    assert_eq!(read(SharedIds::PayLatest).unwrap().order(), by_views.order());
 }
