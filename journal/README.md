@@ -82,6 +82,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [who-a-row-is](who-a-row-is.md) | How does one function say which member a row of an import is? |
 | [checks-before-money-moves](checks-before-money-moves.md) | What is checked before a list is paid, or a bank run is closed? |
 | [treasury-at-size](treasury-at-size.md) | What do its commands cost with 25 million members? |
+| [rows-from-storage](rows-from-storage.md) | How are millions of rows looked up without a view for each? |
 | [stated-identity](stated-identity.md) | Why does no sheet change an id or an address, and whose is a cash-out? |
 | [one-owner-for-each-key](one-owner-for-each-key.md) | Which votes does a change of identity strike out? |
 | [people-with-intentions](people-with-intentions.md) | How is the money path tested without copying its rules? |
