@@ -23,16 +23,18 @@ Only Chromium's virtual authenticator has been tried.
 
 ## Under rules 6 the passkey signs
 
-That cost is a theft which no member can see coming, so rules 6 check a WebAuthn assertion on P-256. Passkeys with PRF keep their derived key: it is as safe, a sixth of the fee, and needs one prompt where a gateway's pass and a payment need two.
+That cost is a theft which no member can see coming, so rules 6 check a WebAuthn assertion on P-256. Passkeys with PRF keep their derived key: it is as safe, a seventh of the fee, and needs one prompt where a gateway's pass and a payment need two.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | The library | aws-lc-rs, which the Ed25519 backend already links. The tests sign with `p256` and with noble, so three libraries must agree | `p256` for checking too, which has no assembly |
 | The key's address | a hash of the point and a salt, which the owner picks so that the hash is a valid Ed25519 point | a marked address needs a new rule wherever an account takes a key. A salt that the node finds lets a key be ground to take 40 tries at every check |
 | Where the assertion goes | after the signature, announced by a bit of the body | a reserved signature as a marker hides the kind from the id, and so the fee from the signer |
-| The fee and the weight | 256 units flat: 138 for the longest assertion, and 118 for the check | by length. No id covers the assertion, so two copies of one transaction would cost differently |
+| The fee and the weight | 320 units flat: 138 for the longest assertion, and 182 for the check | by length. No id covers the assertion, so two copies of one transaction would cost differently |
 | The client data | carried whole, and searched for two fields | rebuilding it from a template saves about 100 bytes, and refuses a browser that orders its fields otherwise |
 | The check in a node | the assertion becomes an ordinary claim about a point and a digest, so the memories of checked signatures and the checking threads are unchanged | a second kind of claim, which every caller would have to carry |
+
+The first price was 256 units, from a prototype's 43 µs. The whole check, with the point's decompression and the hashes, took 84 µs, beside 50 µs for a lone Ed25519 signature and 6 µs in a batch (`types/examples/signatures`, one run of a development build on a busy EPYC).
 
 A flat fee was not enough. A large loser of a nonce pays for its size, and a small winner leaves no record. So a short copy could have won, and a long copy of the same id then failed and paid. That test now reads the size without the assertion.
 

@@ -9,7 +9,12 @@ import { Devnet } from "./dist/test/devnet.js";
 const path = join(import.meta.dirname, "client/schema.ts");
 
 /** The client's names for these. `Number` is JavaScript's own. */
-const NAMES = { Number: "Whole", JsonAction: "Action", JsonTransaction: "Transaction" };
+const NAMES = {
+  Number: "Whole",
+  JsonAction: "Action",
+  JsonTokens: "Tokens",
+  JsonTransaction: "Transaction",
+};
 
 /** What the document calls just an object, or any value. */
 const TYPES = {
@@ -61,7 +66,7 @@ const NEVER_NULL = {
   AccountKeys: "sponsor_limit",
   ContractEvent: "contract",
   HandoverProof: "timeline",
-  JsonAction: "memo",
+  JsonAction: "memo tokens",
   JsonTransaction: "assertion basis key max_price",
   Order: "most",
   Problem: "retry_after_ms",

@@ -29,3 +29,9 @@ export function addressBytes(address: Address): Bytes {
 export function contractAddress(deployer: Address, nonce: Whole): Address {
   return addressOf(digest("ctrt", addressBytes(deployer), integer("u64", nonce)));
 }
+
+/** The route of an account's balance in a token, or else in coins. */
+export function accountPath(address: Address, token?: Address): string {
+  const route = (name: string, it: Address) => `/${name}/${addressOf(addressBytes(it))}`;
+  return `/v1${token === undefined ? "" : route("tokens", token)}${route("accounts", address)}`;
+}

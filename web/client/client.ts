@@ -1,6 +1,6 @@
 // A client of one chain, through any of its nodes: reads, sending and waiting.
 
-import { addressBytes } from "./address.ts";
+import { accountPath, addressBytes } from "./address.ts";
 import type * as api from "./api.ts";
 import { Contract } from "./contract.ts";
 import { copy } from "./copy.ts";
@@ -141,6 +141,15 @@ export class Client {
     return this.#read(`/v1/accounts/${segment(address)}`);
   }
 
+  /** The supply of the token that a contract issues. */
+  async token(token: api.Address): Promise<api.Token> {
+    return this.#read(`/v1/tokens/${segment(token)}`);
+  }
+
+  async tokenBalance(token: api.Address, address: api.Address): Promise<api.TokenBalance> {
+    return this.#read(accountPath(address, token));
+  }
+
   /** The keys of a member's account. With an `inviter`, also whether its invitation can claim it. */
   async accountKeys(address: api.Address, inviter?: api.Address): Promise<api.AccountKeys> {
     return this.#read(`/v1/accounts/${segment(address)}/keys`, inviter ? { inviter } : {});
@@ -177,12 +186,20 @@ export class Client {
   /**
    * A page of all that has changed a final balance, the oldest first. It starts at the genesis, at
    * a `cursor` or at a time, or ends `before` a cursor or `"now"`. Only an archive node has it.
+   * It is in coins, unless a `token` is named.
    */
   async history(
     address: api.Address,
-    query: { cursor?: string; from_time?: number; before?: string; limit?: number } = {},
+    options: {
+      cursor?: string;
+      from_time?: number;
+      before?: string;
+      limit?: number;
+      token?: api.Address;
+    } = {},
   ): Promise<api.AccountHistory> {
-    return this.#http.request(`/v1/accounts/${segment(address)}/history`, { query });
+    const { token, ...query } = options;
+    return this.#http.request(`${accountPath(address, token)}/history`, { query });
   }
 
   /** The first page of the sender's calls that wait or run. */
@@ -190,8 +207,8 @@ export class Client {
     return this.#http.request(`/v1/accounts/${segment(address)}/calls`);
   }
 
-  async balanceProof(address: api.Address): Promise<api.BalanceProof> {
-    return this.#http.request(`/v1/accounts/${segment(address)}/proof`);
+  async balanceProof(address: api.Address, token?: api.Address): Promise<api.BalanceProof> {
+    return this.#http.request(`${accountPath(address, token)}/proof`);
   }
 
   /** A final balance, checked against a genesis that need not have come from this node. */
@@ -199,8 +216,15 @@ export class Client {
     address: api.Address,
     trusted: api.Genesis,
     committee?: api.Hex,
+    token?: api.Address,
   ): Promise<VerifiedBalance> {
-    return verifyBalance(await this.balanceProof(address), address, trusted, committee);
+    return verifyBalance(
+      await this.balanceProof(address, token),
+      address,
+      trusted,
+      committee,
+      token,
+    );
   }
 
   computations(): Promise<api.Computations> {

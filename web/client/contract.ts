@@ -13,6 +13,7 @@ import type {
   Level,
   Method,
   Simulation,
+  Tokens,
   Whole,
 } from "./api.ts";
 import { BadValue, WouldFail } from "./errors.ts";
@@ -24,6 +25,8 @@ const NULLS = ["", "00"];
 export interface CallOptions {
   /** Money for the contract, returned if the call fails. */
   value?: Amount;
+  /** The same in a token. The method must accept them. */
+  tokens?: Tokens;
   /** An addition to the price of each unit, which moves a long call up the queue. */
   tip?: Amount;
   /** The most memory that it may have, if that is more than every call has. `prepare` finds it. */
@@ -89,7 +92,7 @@ export class Contract {
     name: string,
     args: object,
     maxUnits: Whole,
-    { value = "0", tip = "0", max_memory_mib }: CallOptions = {},
+    { value = "0", tip = "0", max_memory_mib, tokens }: CallOptions = {},
   ): Call {
     const input = bytesToHex(encodeInput(this.#method(name), args));
     return {
@@ -101,6 +104,7 @@ export class Contract {
       max_units: maxUnits,
       tip,
       ...(max_memory_mib === undefined ? {} : { max_memory_mib }),
+      ...(tokens && { tokens }),
     };
   }
 

@@ -3,9 +3,19 @@
 // Once it has left, `cannot_pay` shows nothing: a proxy may have left a copy at a node that took it
 // while the money was there, and that copy is paid when money comes again.
 
-import type { Account, AccountKeys, Amount, ChainInfo, Genesis, Hex, Transaction } from "./api.ts";
+import { accountPath } from "./address.ts";
+import type {
+  Account,
+  AccountKeys,
+  Amount,
+  ChainInfo,
+  Genesis,
+  Hex,
+  TokenBalance,
+  Transaction,
+} from "./api.ts";
 import { Refused, unlessNotFound } from "./errors.ts";
-import { leastBalance, NONCES_PER_WORD, transactionId } from "./transaction.ts";
+import { leastBalance, NONCES_PER_WORD, tokensOf, transactionId } from "./transaction.ts";
 import type { Transport } from "./transport.ts";
 
 const DEFENCES = ["drop", "object", "end_dispute"];
@@ -39,7 +49,39 @@ export class Funds {
     const { action } = transaction;
     if (action.type === "keys" && DEFENCES.includes(action.change.type)) return null;
     const limit = AbortSignal.any([AbortSignal.timeout(CHECK_MS), ...(signal ? [signal] : [])]);
-    return this.#find(transaction, limit).catch(() => null);
+    const looks = [this.#find(transaction, limit), this.#findInTokens(transaction, limit)];
+    return (await Promise.all(looks.map((it) => it.catch(() => null)))).find(Boolean) ?? null;
+  }
+
+  async #isUnknown(path: string, signal: AbortSignal): Promise<boolean> {
+    const request = { query: { at: "confirmed" }, signal };
+    return (await unlessNotFound(this.#http.request(path, request))) === null;
+  }
+
+  /** An earlier run may have sent it, and the money may be gone for that very reason. */
+  async #isUnsent(transaction: Transaction, signal: AbortSignal): Promise<boolean> {
+    const { sender, nonce } = transaction;
+    return (
+      (await this.#isUnknown(`/v1/transactions/${transactionId(transaction)}`, signal)) &&
+      (await this.#isUnknown(`/v1/accounts/${sender}/nonces/${nonce}`, signal))
+    );
+  }
+
+  async #findInTokens(transaction: Transaction, signal: AbortSignal): Promise<Refused | null> {
+    const { token, amount } = tokensOf(transaction.action) ?? {};
+    if (!token || !amount) return null;
+    const look = async (demand = {}) => {
+      const [path, query] = [
+        accountPath(transaction.sender, token),
+        { at: "confirmed", ...demand },
+      ];
+      return BigInt((await this.#http.request<TokenBalance>(path, { query, signal })).balance);
+    };
+    if ((await look()) >= BigInt(amount)) return null;
+    const balance = await look({ max_age_ms: 0 });
+    if (balance >= BigInt(amount) || !(await this.#isUnsent(transaction, signal))) return null;
+    const message = `it needs ${amount} base units of the token ${token}, and the sender has ${balance}: send less`;
+    return new Refused({ code: "cannot_pay", message });
   }
 
   /** The unit price as of the block at `height`, or of a later one. */
@@ -59,9 +101,6 @@ export class Funds {
       this.#http.request<Terms>("/v1/genesis", { timeless: true, signal }));
     this.#terms = terms;
     const [account, nonce] = [`/v1/accounts/${transaction.sender}`, BigInt(transaction.nonce)];
-    const isUnknown = async (path: string) =>
-      (await unlessNotFound(this.#http.request(path, { query: { at: "confirmed" }, signal }))) ===
-      null;
     if (transaction.chain !== terms.chain) return null;
     const { key, action } = transaction;
     const isClaim = action.type === "keys" && action.change.type === "claim";
@@ -88,7 +127,7 @@ export class Funds {
       const first = nonce - (nonce % BigInt(NONCES_PER_WORD));
       for (let at = 0; first > 0n && at < NONCES_PER_WORD; at += NONCES_AT_ONCE) {
         const ask = (_: unknown, n: number) =>
-          isUnknown(`${account}/nonces/${first + BigInt(at + n)}`);
+          this.#isUnknown(`${account}/nonces/${first + BigInt(at + n)}`, signal);
         const unused = await Promise.all(Array.from({ length: NONCES_AT_ONCE }, ask));
         if (unused.includes(false)) return false;
       }
@@ -97,11 +136,7 @@ export class Funds {
     // The word takes many requests, so it is read only if its price decides the matter.
     const wordDecides = least(false) <= balance && balance < least(true);
     const needed = least(wordDecides && (await isWordUnused()));
-    // An earlier run may have sent it, and the money may be gone for that very reason.
-    const isShort =
-      (isDenied || balance < needed) &&
-      (await isUnknown(`/v1/transactions/${transactionId(transaction)}`)) &&
-      (await isUnknown(`${account}/nonces/${nonce}`));
+    const isShort = (isDenied || balance < needed) && (await this.#isUnsent(transaction, signal));
     if (isShort && isDenied) {
       const message = "the key that signed is not one of the account's keys";
       return new Refused({ code: "denied", message });

@@ -10,7 +10,7 @@ import type { Address, Assertion, Hex } from "./api.ts";
 import { type Bytes, digest, fromHex, integer } from "./borsh.ts";
 
 /** What a passkey adds to the size of any transaction, however long its assertion is. */
-export const PASSKEY_UNITS = 256;
+export const PASSKEY_UNITS = 320;
 const MAX_ASSERTED_BYTES = 512;
 /** A compressed point, and a salt. */
 const PASSKEY_BYTES = 34;

@@ -12,7 +12,7 @@ import { fromHex, Reader } from "./borsh.ts";
 import { verifyCertificate } from "./committee.ts";
 import { BadProof, messageOf } from "./errors.ts";
 import { Chunks, type Entry } from "./merkle.ts";
-import { linksOf, NAMESAKES } from "./root.ts";
+import { linksOf, NAMESAKES, TOKEN_NAMESAKES, TOKENS } from "./root.ts";
 
 /** The stage of a layer whose computation has landed. */
 const PUBLISHED = 1;
@@ -29,14 +29,22 @@ export interface VerifiedBalance {
 const leadingAmount = ({ bytes }: Entry) => new Reader(bytes).unsigned(16);
 
 /** The balance in the state `root`: its base, and the credits that have landed but are not folded. */
-export function provenBalance(proof: Hex, root: Hex, address: Address): Amount {
+export function provenBalance(proof: Hex, root: Hex, address: Address, token?: Address): Amount {
   const chunks = new Chunks(fromHex(proof));
-  const links = linksOf(chunks, root);
+  let links = linksOf(chunks, root);
+  if (links.length === 0) throw new BadProof(NOT_A_STATE);
+  if (token !== undefined) {
+    const tokens = links[TOKENS];
+    const row = tokens && chunks.get(tokens, `00${bytesToHex(addressBytes(token))}`);
+    if (!row) return "0";
+    links = row.links;
+  }
   const [accounts, credits, layers] = links;
   if (!accounts || !credits || !layers) throw new BadProof(NOT_A_STATE);
   const key = bytesToHex(addressBytes(address));
-  const namesakes = links[NAMESAKES];
-  const namesake = namesakes && chunks.get(namesakes, bytesToHex(blake3(addressBytes(address))));
+  const [namesakes, suffix] = token ? [links[TOKEN_NAMESAKES], key] : [links[NAMESAKES], ""];
+  const namesake =
+    namesakes && chunks.get(namesakes, bytesToHex(blake3(addressBytes(address))) + suffix);
   const account = namesake || chunks.get(accounts, key);
   let balance = account ? leadingAmount(account) : 0n;
   for (const credit of chunks.under(credits, key)) {
@@ -50,18 +58,19 @@ export function provenBalance(proof: Hex, root: Hex, address: Address): Amount {
 /**
  * Checks that `claim` shows the balance of `address` on the chain that starts with `trusted`.
  * The hash of a recent `committee` keeps retired keys from forging it, and is needed once the
- * producers have changed or the chain has been restarted.
+ * producers have changed or the chain has been restarted. It is in coins, unless a `token` is named.
  */
 export function verifyBalance(
   claim: BalanceProof,
   address: Address,
   trusted: Genesis,
   committee?: Hex,
+  token?: Address,
 ): VerifiedBalance {
   try {
     verifyCertificate(claim.certificate, trusted, claim.handovers, committee);
     const { height, state_root } = claim.certificate.block;
-    const balance = provenBalance(claim.proof, state_root, address);
+    const balance = provenBalance(claim.proof, state_root, address, token);
     if (
       claim.address !== address.toLowerCase() ||
       claim.height !== height ||

@@ -269,6 +269,8 @@ export interface CallRequest {
   profile?: boolean;
   /** The tip of a simulated call. */
   tip?: Amount;
+  /** The tokens attached to a simulated call. */
+  tokens?: Tokens | null;
   /** The money attached to a simulated call. */
   value?: Amount;
 }
@@ -725,6 +727,17 @@ export type Action =
       type: "transfer";
     }
   | {
+      /** How many base units. */
+      amount: Amount;
+      /** A reference of at most 32 bytes, which anyone can read. */
+      memo?: string;
+      /** The recipient. */
+      to: Address;
+      /** The contract that issues the token. */
+      token: Address;
+      type: "transfer_token";
+    }
+  | {
       /** The WebAssembly module. */
       code: Hex;
       /** The contracts whose storage it may read. */
@@ -774,6 +787,7 @@ export type Action =
       method: string;
       /** An addition to the price of each unit. */
       tip: Amount;
+      tokens?: Tokens;
       type: "call";
       /** Money for the contract, returned if the call fails. */
       value: Amount;
@@ -833,6 +847,14 @@ export type Action =
       motion: Motion;
       type: "guard";
     };
+
+/** An amount of one token. */
+export interface Tokens {
+  /** How many base units. */
+  amount: Amount;
+  /** The contract that issues it. */
+  token: Address;
+}
 
 /** A signed transaction. The signature covers its id, which is the hash of its borsh form. */
 export interface Transaction {
@@ -1181,7 +1203,16 @@ export interface ProposalInfo {
 }
 
 /** Why a balance changed. */
-export type Reason = "genesis" | "fee" | "fees" | "transfer" | "value" | "payment" | "taken_back";
+export type Reason =
+  | "genesis"
+  | "fee"
+  | "fees"
+  | "transfer"
+  | "value"
+  | "payment"
+  | "taken_back"
+  | "minted"
+  | "burned";
 
 /** A module that a contract once had. */
 export interface ReplacedCode {
@@ -1333,6 +1364,28 @@ export type SubmittedTransaction = Verdict & {
   /** Its id, unless it was too large to have one. */
   id?: Hex | null;
 };
+
+/** A token whose balances the ledger keeps. */
+export interface Token {
+  /** The height described. */
+  height: number;
+  /** What that has minted and not burned, in base units. */
+  supply: Amount;
+  /** The contract that issues it. */
+  token: Address;
+}
+
+/** An account's balance in a token. */
+export interface TokenBalance {
+  /** The account. */
+  address: Address;
+  /** Its balance, with every credit that has landed, and without what is attached to its open calls. */
+  balance: Amount;
+  /** The height described. */
+  height: number;
+  /** The contract that issues the token. */
+  token: Address;
+}
 
 /** The whole status of a transaction. */
 export interface TransactionInfo {

@@ -11,6 +11,7 @@ import type {
   ChainInfo,
   Conditions,
   Hex,
+  Tokens,
   Transaction,
   Upgrade,
   Whole,
@@ -47,6 +48,16 @@ function encodeCall(call: Call | Upgrade): borsh.Bytes {
   );
 }
 
+function encodeTokens({ token, amount }: Tokens): borsh.Bytes {
+  return concatBytes(addressBytes(token), borsh.integer("u128", amount));
+}
+
+/** The sender's tokens that an action moves. */
+export function tokensOf(action: Action): Tokens | undefined {
+  if (action.type === "transfer_token") return action;
+  return action.type === "call" ? action.tokens : undefined;
+}
+
 function encodeAction(action: Action): borsh.Bytes {
   const { fromHex, integer, list, option, sized, variant } = borsh;
   switch (action.type) {
@@ -55,6 +66,13 @@ function encodeAction(action: Action): borsh.Bytes {
       if (action.memo === undefined) return variant(0, ...terms);
       return variant(16, ...terms, borsh.string(action.memo));
     }
+    case "transfer_token":
+      return variant(
+        64,
+        addressBytes(action.to),
+        encodeTokens(action),
+        option(action.memo, borsh.string),
+      );
     case "keys":
       return variant(17, encodeKeyChange(action.change));
     case "guard":
@@ -84,7 +102,11 @@ function encodeAction(action: Action): borsh.Bytes {
         option(action.digest, (digest) => fromHex(digest, 32)),
       );
     case "call":
-      return action.max_memory_mib === undefined
+      if (action.tokens) {
+        const memory = option(action.max_memory_mib, (mib) => integer("u16", mib));
+        return variant(65, encodeCall(action), encodeTokens(action.tokens), memory);
+      }
+      return action.max_memory_mib == null
         ? variant(2, encodeCall(action))
         : variant(50, encodeCall(action), integer("u16", action.max_memory_mib));
     case "cancel":
@@ -154,7 +176,8 @@ export function orderedIn(action: Action): Address | null {
 }
 
 function pays(action: Action): boolean {
-  return action.type === "transfer" || (action.type === "call" && BigInt(action.value) > 0n);
+  const hasValue = action.type === "call" && BigInt(action.value) > 0n;
+  return action.type === "transfer" || hasValue || !!tokensOf(action);
 }
 
 function sizeUnits(bytes: number, byPasskey: boolean): number {

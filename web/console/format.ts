@@ -74,19 +74,22 @@ export function day(ms: number): string {
 export const CURRENCY =
   globalThis.document?.querySelector<HTMLMetaElement>("meta[name=currency]")?.content ?? "coins";
 
-const [fund, register] =
+const [fund, register, ...tokens] =
   globalThis.document?.querySelector<HTMLMetaElement>("meta[name=treasury]")?.content.split(" ") ??
   [];
 
 /** Set if a gateway has served the page. The console then has only a member's pages. */
-export const COOPERATIVE = fund && register ? { name: document.title, fund, register } : null;
+export const COOPERATIVE =
+  fund && register ? { name: document.title, fund, register, tokens } : null;
 
 /** Who can read what is on the chain, as the subject of a sentence. */
 export const READERS = COOPERATIVE ? "the cooperative and the chain's operators" : "anyone";
 
 /** A node's message, with its base units as money and its milliseconds as a date. */
 export function readable(message: string, decimals: number): string {
-  const money = (amount: string) => `${coins(amount, decimals)} ${CURRENCY}`;
+  // An amount of tokens must not pass for coins.
+  const unit = message.includes("of the token") ? "" : ` ${CURRENCY}`;
+  const money = (amount: string) => `${coins(amount, decimals)}${unit}`;
   if (!message.includes(" base units")) {
     return message.replace(/(?<=expired at )(\d+) ms/, (_, ms) => moment(ms));
   }

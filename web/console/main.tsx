@@ -16,6 +16,7 @@ import { type Balance, HomePage, useBalance } from "./member/home.tsx";
 import { useMembership } from "./member/membership.ts";
 import { ForMember } from "./member/parts.tsx";
 import { PayPage, RequestPage, type Terms } from "./member/pay.tsx";
+import { TokenPage, TokensPage } from "./member/tokens.tsx";
 import { ChainContext } from "./node.ts";
 import { AccountPage } from "./pages/account.tsx";
 import { BallotPage } from "./pages/ballot.tsx";
@@ -44,7 +45,27 @@ function memberPage(page: string | undefined, parts: string[], hash: string) {
         </InTreasury>
       );
     case "request":
-      return <RequestPage address={subject} />;
+      return <RequestPage address={subject} token={id || undefined} />;
+    case "token":
+      return (
+        <ForMember>
+          {(it) =>
+            subject ? (
+              <TokenPage member={it} token={subject.toLowerCase()} />
+            ) : (
+              <TokensPage member={it} />
+            )
+          }
+        </ForMember>
+      );
+    case "pay-token":
+      return (
+        <ForMember>
+          {(it) => (
+            <PayPage member={it} token={subject.toLowerCase()} terms={parts.slice(1) as Terms} />
+          )}
+        </ForMember>
+      );
     case "devices":
       return <ForMember>{(it) => <DevicesPage member={it} />}</ForMember>;
     case "cash-out":

@@ -13,7 +13,12 @@ export const routes = {
   join: (fund: string, id = "") => to("join", fund, id),
   lostKey: (fund: string, id: string, key: string) => to("join", fund, id, key),
   pay: (...terms: (string | undefined)[]) => to("pay", ...terms.map((term) => term ?? "")),
-  request: (address: string) => to("request", address),
+  /** In a token, or else in coins. */
+  payIn: (token: string | undefined, ...terms: (string | undefined)[]): string =>
+    token ? to("pay-token", token, ...terms.map((term) => term ?? "")) : routes.pay(...terms),
+  request: (address: string, token?: string) => to("request", address, ...(token ? [token] : [])),
+  tokens: to("token"),
+  token: (token: string) => to("token", token),
   key: to("key"),
   producers: to("producers"),
   block: (height: number | string) => to("block", height),

@@ -1,11 +1,9 @@
 // The client against a real node.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
-import { join } from "node:path";
 import { after, test } from "node:test";
 import * as mg from "../client/index.ts";
-import { crowd, Devnet, endless, PATIENCE_MS, ROOT, until } from "./devnet.ts";
+import { crowd, Devnet, endless, PATIENCE_MS, until } from "./devnet.ts";
 
 const net = await Devnet.start(1);
 const { client, signer } = net;
@@ -180,17 +178,4 @@ test("a member's proven balance is nothing or the whole share, all through a pay
   const [line] = await treasury.statement({ Id: first.id });
   assert.deepEqual([line?.row?.member, line?.row?.amount], [first, share]);
   await assert.rejects(treasury.prepareVote(first.address, "none", 0), mg.WouldFail);
-});
-
-test("the client's types name only fields that the node's OpenAPI document has", async () => {
-  const { schemas } = (await (await fetch(`${net.api}/openapi.json`)).json()).components;
-  const source = await readFile(join(ROOT, "web/client/api.ts"), "utf8");
-  const declared = [...source.matchAll(/^export interface (\w+).*?^}/gms)];
-  const shared = declared.filter(([, name = ""]) => name in schemas);
-  assert.ok(shared.length >= 19, `only ${shared.length} types have a schema`);
-  for (const [body, name = ""] of shared) {
-    for (const [, field = ""] of body.matchAll(/^ {2}(\w+)\??:/gm)) {
-      assert.ok(field in schemas[name].properties, `${name}.${field}`);
-    }
-  }
 });

@@ -1,15 +1,14 @@
 // A member with only a phone, who reaches nothing but a gateway.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { after, type TestContext, test } from "node:test";
 import { Client, Key, Treasury } from "../client/index.ts";
 import { routes } from "../console/routes.ts";
 import { launch, type Visit } from "./browser.ts";
-import { Devnet, PROGRAM, until } from "./devnet.ts";
+import { Devnet, until } from "./devnet.ts";
+import { gatewaySite, startGateway } from "./gateway.ts";
 import { claim, claimUnderOldRules, phone } from "./phone.ts";
-import { freePort, nginx } from "./proxies.ts";
+import { freePort } from "./proxies.ts";
 import { SmallCoop, signedBy } from "./small-coop.ts";
 
 const NAME = "Rye & <Sons> Co-op";
@@ -30,21 +29,7 @@ for (const key of [...files, ...files, ...files])
   await net.run("trustee", "join", coop.fund, "--id", "m", ...key);
 await coop.run("ballot open", "--id", "hall", "Build a hall?", "--secret", "m", "--by-shares");
 
-async function gateway(t: TestContext, port: number, url: string): Promise<void> {
-  const where = ["--api", net.api, "--listen", `127.0.0.1:${port}`, "--url", url];
-  const words = ["gateway", ...where, "--treasury", coop.fund, "--name", NAME];
-  const child = spawn(PROGRAM, [...words, "--proxy", "127.0.0.1"]);
-  t.after(() => child.kill("SIGKILL") && once(child, "exit"));
-  await once(child.stdout, "data");
-}
-
-async function site(t: TestContext): Promise<string> {
-  const port = await freePort();
-  const server = `location / { proxy_pass http://127.0.0.1:${port}; }`;
-  const { host } = await nginx(t, net, { server, tls: true });
-  await gateway(t, port, `https://console.test:${host.split(":")[1]}`);
-  return `https://${host}`;
-}
+const site = (t: TestContext) => gatewaySite(t, coop, "--name", NAME);
 
 async function assertNamed({ page }: Visit): Promise<void> {
   assert.equal(await page.locator(".brand").textContent(), NAME);
@@ -198,7 +183,7 @@ test("a member with a key file names their account once, and votes", async (t) =
 
 test("the client signs a pass, and then reads and pays as that account alone", async (t) => {
   const [port, { key, account }] = await Promise.all([freePort(), coop.claimWithKey("ed")]);
-  await gateway(t, port, `http://127.0.0.1:${port}`);
+  await startGateway(t, coop, port, `http://127.0.0.1:${port}`);
   const client = new Client(`http://127.0.0.1:${port}`);
   await assert.rejects(client.account(account), { code: "denied" });
   client.showPasses([await client.signPass(key, account)]);

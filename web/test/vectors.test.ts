@@ -8,6 +8,7 @@ import { inspect } from "node:util";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeValue } from "../client/abi.ts";
 import * as mg from "../client/index.ts";
+import { encodeAssertion } from "../client/passkey.ts";
 import { ROOT } from "./devnet.ts";
 
 interface Vectors {
@@ -86,7 +87,9 @@ test("a bad address is told its own fault", () => {
 
 test("transactions have the listed bytes, ids and signatures", () => {
   for (const { name, transaction, id, bytes, valid, contract } of vectors.transactions) {
-    const encoded = bytesToHex(mg.encodeBody(transaction)) + transaction.signature;
+    const { signature, assertion } = transaction;
+    const tail = assertion ? bytesToHex(encodeAssertion(assertion)) : "";
+    const encoded = bytesToHex(mg.encodeBody(transaction)) + signature + tail;
     assert.deepEqual(
       [mg.transactionId(transaction), encoded, mg.isSigned(transaction)],
       [id, bytes, valid],

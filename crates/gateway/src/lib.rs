@@ -110,7 +110,8 @@ impl Gateway {
             client.contract(token).await?;
         }
         let name = name.as_deref().or(origin.split_once("://").map(|it| it.1)).unwrap_or_default();
-        let cooperative = Some((name, [treasury.fund, treasury.register]));
+        let contracts = [&[treasury.fund, treasury.register], &tokens[..]].concat();
+        let cooperative = Some((name, &contracts[..]));
         Ok(Self {
             chain,
             chain_header: chain.to_string().try_into().expect("hexadecimal fits a header"),

@@ -75,23 +75,23 @@ impl std::str::FromStr for Currency {
 }
 
 /// The page of a console that knows its money's name and, at a gateway, its cooperative.
-fn page(html: &str, currency: &Currency, cooperative: Option<(&str, [Address; 2])>) -> String {
+fn page(html: &str, currency: &Currency, cooperative: Option<(&str, &[Address])>) -> String {
     let html = html.replace("\"coins\"", &format!("\"{}\"", currency.0));
-    let Some((name, [fund, register])) = cooperative else { return html };
+    let Some((name, contracts)) = cooperative else { return html };
     let escape = |it: char| match it.is_alphanumeric() || it == ' ' {
         true => it.to_string(),
         false => format!("&#{};", u32::from(it)),
     };
     let name: String = name.chars().map(escape).collect();
-    let head =
-        format!(r#"<meta name="treasury" content="{fund} {register}"><title>{name}</title>"#);
+    let contracts = Vec::from_iter(contracts.iter().map(Address::to_string)).join(" ");
+    let head = format!(r#"<meta name="treasury" content="{contracts}"><title>{name}</title>"#);
     html.replace("<title>Marrowgate</title>", &head)
 }
 
-/// The console's files. A gateway gives the name, the fund and the register of its `cooperative`.
+/// The console's files. A gateway gives the name of its `cooperative`, and its fund, register and tokens.
 pub fn routes<S: Clone + Send + Sync + 'static>(
     currency: &Currency,
-    cooperative: Option<(&str, [Address; 2])>,
+    cooperative: Option<(&str, &[Address])>,
 ) -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
         let content = match path {

@@ -47,8 +47,8 @@ const MAX_UPGRADE_BYTES: usize = MAX_CODE_BYTES + 512;
 pub const BYTES_PER_UNIT: usize = 4;
 
 /// What a passkey adds to the size of any transaction: 138 units for the longest assertion, and the rest for
-/// a check that no batch speeds up. No id covers the assertion, so its real length must not count.
-pub const PASSKEY_UNITS: Units = Units(256);
+/// a check of 85 µs that no batch speeds up. No id covers the assertion, so its real length must not count.
+pub const PASSKEY_UNITS: Units = Units(320);
 
 /// Parking a call, or starting it, takes as long as this many units of transfers.
 const CALL_UNITS: Units = Units(64);

@@ -12,6 +12,10 @@ import { type Attempt, isInDoubt, isOver, useAttempts } from "../sent.ts";
 /** What this browser notes a member's cash-outs under. */
 export const cashOutSubject = (chain: string, account: Address) => `${chain} cash-out ${account}`;
 
+/** How the notes of a member's payments begin. */
+export const paymentSubject = (chain: string, account: Address, token?: Address) =>
+  `${chain} ${token ?? "pay"} ${account} `;
+
 /** Those asked for in this browser within `withinMs` that a block has refused, or that may be lost. */
 export function StrayCashOuts(props: { account: Address; withinMs?: number }) {
   const [{ status }, { account, withinMs = Number.POSITIVE_INFINITY }] = [useChain(), props];
@@ -85,8 +89,8 @@ export function ComingCashOuts({ amounts }: { amounts: (Amount | null)[] }) {
 }
 
 /** The payments from this browser that are not final, or may be lost. */
-export function ComingPayments({ account }: { account: Address }) {
-  const open = useAttempts(`${useChain().status.chain} pay ${account} `, true).filter(
+export function ComingPayments({ account, token }: { account: Address; token?: Address }) {
+  const open = useAttempts(paymentSubject(useChain().status.chain, account, token), true).filter(
     (it) => !isOver(it),
   );
   return (

@@ -1,82 +1,18 @@
 // A member's first page: their money, any open ballot, and what came in and went out.
 
-import { useState } from "preact/hooks";
-import { type Account, type AccountEntry, type Ballot, Treasury } from "../../client/index.ts";
-import { COOPERATIVE, day, shorten } from "../format.ts";
-import { confirmed, type Loading, node, SETTLED, SLOW, useLoad, useOnChange } from "../node.ts";
+import { type Account, type Ballot, Treasury } from "../../client/index.ts";
+import { COOPERATIVE } from "../format.ts";
+import { confirmed, type Loading, node, SETTLED, SLOW, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
 import { routes } from "../routes.ts";
 import { ComingCashOuts, ComingPayments, cashOutsOf, StrayCashOuts } from "./coming.tsx";
+import { Entries } from "./entries.tsx";
 import type { Membership } from "./passkey.ts";
+import { Holdings } from "./tokens.tsx";
 
-const PAGE_TRANSACTIONS = 20;
 /** A refused cash-out stays here until two monthly bank runs have gone by. */
 const STRAY_MS = 62 * 86_400_000;
-
-function what({ reason, amount, counterparty }: AccountEntry, treasury: string): string {
-  if (reason === "fee") return "Fee";
-  if (reason === "taken_back") return "Taken back by the cooperative";
-  const other = counterparty === treasury ? "the cooperative" : shorten(counterparty ?? "");
-  return counterparty ? `${amount.startsWith("-") ? "To" : "From"} ${other}` : "Other";
-}
-
-/** A gateway shows a transaction only to its sender. */
-function receiptOf({ transaction, reason, amount }: AccountEntry): string | undefined {
-  const isOwn = amount.startsWith("-") && reason !== "taken_back";
-  return isOwn || !COOPERATIVE ? routes.transaction(transaction ?? "") : undefined;
-}
-
-function Entries({ member }: { member: Membership }) {
-  const [pages, setPages] = useState(1);
-  // Each page hangs from the one before, so a new entry moves them all.
-  const load = async () => {
-    const entries: AccountEntry[] = [];
-    let earlier: string | undefined = "now";
-    for (let page = 0; page < pages && earlier; page++) {
-      const found = await node.history(member.account, {
-        before: earlier,
-        limit: PAGE_TRANSACTIONS,
-      });
-      entries.unshift(...found.entries);
-      earlier = found.earlier;
-    }
-    return { entries, earlier };
-  };
-  const { reload, ...list } = useLoad(load, [member.account], SLOW);
-  useOnChange(pages, reload);
-  return (
-    <Loaded from={list}>
-      {({ entries, earlier }) => (
-        <>
-          {entries.length === 0 && !earlier && <p class="empty">Nothing yet.</p>}
-          {entries.toReversed().map((entry, index) => (
-            <a key={index} class="entry" href={receiptOf(entry)}>
-              <span>
-                {what(entry, member.treasury)}
-                <small class="soft">
-                  {day(entry.time)}
-                  {entry.memo && " · "}
-                  <Text>{entry.memo ?? ""}</Text>
-                </small>
-              </span>
-              <strong class={entry.amount.startsWith("-") ? undefined : "income"}>
-                {entry.amount.startsWith("-") ? "−" : "+"}
-                <Coins bare amount={entry.amount.replace("-", "")} />
-              </strong>
-            </a>
-          ))}
-
-          {earlier && (
-            <button type="button" onClick={() => setPages(pages + 1)}>
-              Show earlier
-            </button>
-          )}
-        </>
-      )}
-    </Loaded>
-  );
-}
 
 function OpenBallot(props: { treasury: Treasury; ballot: Ballot; member: Membership }) {
   const { treasury, ballot, member } = props;
@@ -177,6 +113,7 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
         ballots.value
           ?.filter((it) => !it.closed)
           .map((it) => <OpenBallot key={it.id} treasury={treasury} ballot={it} member={member} />)}
+      <Holdings account={account} />
       <Card title="In and out">
         <ComingPayments account={account} />
         <ComingCashOuts amounts={waiting.value ?? []} />
@@ -186,6 +123,9 @@ export function HomePage({ member, found }: { member: Membership; found: Balance
       <nav class="actions">
         <a class="button" href={routes.devices}>
           Your devices
+        </a>
+        <a class="button" href={routes.tokens}>
+          Your tokens
         </a>
         <a class="button" href={routes.treasury(member.treasury)}>
           The cooperative

@@ -173,8 +173,8 @@ export function SignIn() {
   );
 }
 
-/** Asks for the address of a member's account. */
-export function AccountForm({ take }: { take: (account: Address) => void }) {
+/** Asks for an address, which by default is that of a member's account. */
+export function AccountForm({ take, label }: { take: (account: Address) => void; label?: string }) {
   const submit = (event: Event) => {
     event.preventDefault();
     take(
@@ -184,7 +184,7 @@ export function AccountForm({ take }: { take: (account: Address) => void }) {
   return (
     <form class="stack" onSubmit={submit}>
       <label class="field">
-        Your account's address
+        {label ?? "Your account's address"}
         <input name="account" required autocapitalize="off" spellcheck={false} />
       </label>
       <button type="submit" class="primary">

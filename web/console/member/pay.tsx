@@ -18,6 +18,7 @@ import type { Membership } from "./passkey.ts";
 import { Payment } from "./payment.tsx";
 import { fits, newOccasion, referenceIn } from "./payments.ts";
 import { Scanner } from "./scanner.tsx";
+import { UnknownToken } from "./tokens.tsx";
 
 /** As they stand in a link. The `parts` are its reference, and perhaps an occasion. */
 export type Terms = [to?: string, coins?: string, ...parts: string[]];
@@ -38,9 +39,11 @@ function check([to = "", coins = "", ...parts]: Terms, decimals: number): string
   return amount;
 }
 
-function linkedTerms(link: string): Terms | null {
+/** The page of a payment's link. The link alone says whether that is in coins or in a token. */
+function linkedPage(link: string): string | null {
   const [page, ...terms] = parseRoute(link.slice(link.indexOf("#")));
-  return page === "pay" ? (terms as Terms) : null;
+  if (page === "pay-token" && terms[0]) return routes.payIn(terms[0], ...terms.slice(1));
+  return page === "pay" ? routes.pay(...terms) : null;
 }
 
 function addressTerms(scanned: string): Terms {
@@ -58,8 +61,8 @@ function TermsForm(props: { terms: Terms; isPayee?: boolean; take: (terms: Terms
     const [to = "", coins = "", memo = ""] = ["to", "coins", "memo"].map((it) =>
       `${form.get(it) ?? ""}`.trim(),
     );
-    const linked = linkedTerms(to);
-    if (linked) return props.take(linked);
+    const linked = linkedPage(to);
+    if (linked) return location.assign(linked);
     try {
       const terms: Terms = [to || props.terms[0], withPoint(coins), memo, newOccasion()];
       check(terms, decimals);
@@ -94,24 +97,29 @@ function TermsForm(props: { terms: Terms; isPayee?: boolean; take: (terms: Terms
   );
 }
 
-export function PayPage({ member, terms }: { member: Membership; terms: Terms }) {
+export function PayPage(props: { member: Membership; terms: Terms; token?: Address }) {
+  const { member, terms, token } = props;
+  if (token !== undefined) addressBytes(token);
   const { decimals } = useChain().genesis.params;
   const [{ account }, [to = "", coins, ...parts]] = [member, terms];
   const review = (terms: Terms) => {
-    location.hash = routes.pay(...terms);
+    location.hash = routes.payIn(token, ...terms);
   };
+  const scanned = (text: string) =>
+    location.assign(linkedPage(text) ?? routes.payIn(token, ...addressTerms(text)));
   return (
     <>
-      <Heading title="Pay" />
+      <Heading title={token ? "Pay in a token" : "Pay"} />
+      {token && <UnknownToken {...{ token, account }} />}
       {coins ? (
         <Payment
           key={account}
-          bill={{ account, to: to.toLowerCase(), amount: check(terms, decimals), parts }}
+          bill={{ account, to: to.toLowerCase(), amount: check(terms, decimals), token, parts }}
           coins={coins}
         />
       ) : (
         <Card title="New payment">
-          <Scanner take={(text) => review(linkedTerms(text) ?? addressTerms(text))} />
+          <Scanner take={scanned} />
           <TermsForm terms={terms} take={review} />
         </Card>
       )}
@@ -119,14 +127,15 @@ export function PayPage({ member, terms }: { member: Membership; terms: Terms })
   );
 }
 
-export function RequestPage({ address }: { address: Address }) {
+export function RequestPage({ address, token }: { address: Address; token?: Address }) {
   addressBytes(address);
+  if (token) addressBytes(token);
   const [terms, setTerms] = useState<Terms>([address]);
   return (
     <>
-      <Heading title="Ask for a payment" id={address} />
+      <Heading above={token && `In the token ${token}`} title="Ask for a payment" id={address} />
       <Card title={terms[1] ? `For ${terms[1]}` : "For any amount"}>
-        <SharedLink route={routes.pay(...terms)} label="The code that pays this account" />
+        <SharedLink route={routes.payIn(token, ...terms)} label="The code that pays this account" />
       </Card>
       <Card title="For a certain amount">
         <TermsForm isPayee terms={[address]} take={setTerms} />

@@ -10,8 +10,10 @@ import { Deliberate } from "../parts/deliberate.tsx";
 import { routes } from "../routes.ts";
 import { type Attempt, isOver, signAndSend, troubleOf } from "../sent.ts";
 import { useWatched, Watched } from "../storage.ts";
+import { paymentSubject } from "./coming.tsx";
 import { doneBy, type Once, SendOnce, useOnce } from "./once.tsx";
 import {
+  actionOf,
   type Bill,
   type BillRecord,
   nameOf,
@@ -63,15 +65,21 @@ function* likePayments({ series, attempts, own }: Once<BillRecord>, now: number)
 }
 
 export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
-  const [{ status }, { account, to, amount, parts }] = [useChain(), bill];
-  const [memo, name, link] = [referenceIn(parts), nameOf(bill), routes.pay(to, coins, ...parts)];
-  const subject = `${status.chain} pay ${account} ${to} ${amount} ${memo}`;
+  const [{ status }, { account, to, amount, token, parts }] = [useChain(), bill];
+  const [memo, name, link] = [
+    referenceIn(parts),
+    nameOf(bill),
+    routes.payIn(token, to, coins, ...parts),
+  ];
+  const subject = `${paymentSubject(status.chain, account, token)}${to} ${amount} ${memo}`;
   const time = status.confirmed?.time ?? 0;
   const once = useOnce(subject, name, () => recordOf(bill, time));
   const record = once.series.value;
   const wasUnpaid = useRef(false);
   wasUnpaid.current ||= !!record && !doneBy(record);
-  const balance = useLoad(() => confirmed.account(account), [account], SLOW).value?.balance;
+  const read = async () =>
+    token ? confirmed.tokenBalance(token, account) : confirmed.account(account);
+  const balance = useLoad(read, [account, token], SLOW).value?.balance;
   const isUnsent = record?.user === null && !once.isBehind && once.own.every(isOver);
   const isShort = isUnsent && balance !== undefined && BigInt(balance) < BigInt(amount);
   const meant = useWatched(meantAgain);
@@ -81,11 +89,10 @@ export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
   const warning =
     (isUnsent || isOvertaken) &&
     [...likePayments(once, time)].find(({ id }) => !shown.includes(id));
-  const action = { type: "transfer", to, amount, ...(memo && { memo }) } as const;
   const sign = (nonce: number) =>
-    signAndSend(account, action, { subject, name, link, time, amount }, { nonce });
+    signAndSend(account, actionOf(bill), { subject, name, link, time, amount }, { nonce });
   const payAgain = (record: BillRecord) => {
-    const link = routes.pay(to, coins, memo, newOccasion());
+    const link = routes.payIn(token, to, coins, memo, newOccasion());
     meantAgain.value = { link, shown: [doneBy(record)?.id ?? ""] };
     location.replace(link);
   };
@@ -114,12 +121,17 @@ export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
   return (
     <Card title="Payment">
       <p class="large">
-        <Coins amount={amount} />
+        <Coins amount={amount} token={token} />
       </p>
       <dl>
         <Fact name="To">
           <span class="mono">{to}</span>
         </Fact>
+        {token && (
+          <Fact name="Token">
+            <span class="mono">{token}</span>
+          </Fact>
+        )}
         {memo && (
           <Fact name="Reference">
             <Text>{memo}</Text>
@@ -128,7 +140,7 @@ export function Payment({ bill, coins }: { bill: Bill; coins: string }) {
       </dl>
       {isShort && !warning && (
         <Notice tone="warn">
-          You have only <Coins amount={balance} />.
+          You have only <Coins amount={balance} token={token} />.
         </Notice>
       )}
       {isUnsent && record.twin === "forgotten" && record.failures.length > once.own.length && (

@@ -6,6 +6,7 @@
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
   type AccountEntry,
+  type Action,
   type Address,
   type Amount,
   MAX_MEMO_BYTES,
@@ -39,13 +40,22 @@ export interface Bill {
   /** In lower case. */
   to: Address;
   amount: Amount;
+  /** In lower case. Without one it is paid in coins. */
+  token?: Address;
   /** The parts of its link that follow the amount. */
   parts: string[];
 }
 
-/** Its first four parts are the name that release 0.4.0 gave the link. */
-export function nameOf({ to, amount, parts: [first = "", second = "", ...rest] }: Bill): string[] {
-  return [to, amount, first, second, ...rest.filter(Boolean)];
+/** In coins, its first four parts are the name that release 0.4.0 gave the link. */
+export function nameOf({ to, amount, token, parts }: Bill): string[] {
+  const [first = "", second = "", ...rest] = parts;
+  return [...(token ? ["token", token] : []), to, amount, first, second, ...rest.filter(Boolean)];
+}
+
+export function actionOf({ to, amount, token, parts }: Bill): Action {
+  const memo = referenceIn(parts);
+  const terms = { to, amount, ...(memo && { memo }) };
+  return token ? { type: "transfer_token", token, ...terms } : { type: "transfer", ...terms };
 }
 
 export interface BillRecord extends Series {
@@ -61,7 +71,9 @@ export interface BillRecord extends Series {
 export async function recordOf(bill: Bill, now: number): Promise<BillRecord> {
   const isMeant = async ({ id }: TransactionInfo) => {
     const { action } = (await node.signedTransaction(id)).transaction;
-    return action.type === "transfer" && action.to === bill.to && action.amount === bill.amount;
+    if (action.type !== "transfer" && action.type !== "transfer_token") return false;
+    const token = action.type === "transfer_token" ? action.token : undefined;
+    return token === bill.token && action.to === bill.to && action.amount === bill.amount;
   };
   const [{ account }, name] = [bill, nameOf(bill)];
   const series = await seriesOf({ account, name, isMeant });
@@ -69,7 +81,9 @@ export async function recordOf(bill: Bill, now: number): Promise<BillRecord> {
   const block = height ? await unlessForgotten(node.block(height)) : "forgotten";
   if (series.user) return block === "forgotten" ? series : { ...series, time: block.time };
   const start =
-    name.length > 4 ? await seriesOf({ account, name: name.slice(0, 4), isMeant }) : null;
+    name.length > 4 && !bill.token
+      ? await seriesOf({ account, name: name.slice(0, 4), isMeant })
+      : null;
   const failedAt = series.failures[0]?.height ?? Number.POSITIVE_INFINITY;
   const isInReach = ({ time, height }: AccountEntry) => time > now - TWIN_MS || height >= failedAt;
   const twin = await unlessForgotten(twinOf(bill, isInReach)).catch(unlessIndexLags);
@@ -93,7 +107,11 @@ async function twinOf(bill: Bill, isInReach: (entry: AccountEntry) => boolean) {
     amount === `-${bill.amount}` &&
     (memo ?? "") === reference;
   for (let before = "now"; ; ) {
-    const { entries, earlier } = await node.history(bill.account, { before, limit: 100 });
+    const { entries, earlier } = await node.history(bill.account, {
+      before,
+      limit: 100,
+      token: bill.token,
+    });
     const twin = entries.filter(isInReach).findLast(isTwin);
     if (twin || !earlier || !entries.every(isInReach)) return twin;
     before = earlier;

@@ -17,12 +17,14 @@ export function Reason({ children }: { children: string }) {
   return <Text>{readable(children, useChain().genesis.params.decimals)}</Text>;
 }
 
-export function Coins({ amount, bare }: { amount: string | bigint; bare?: boolean }) {
+/** An amount of coins, or else of `token`. */
+export function Coins(props: { amount: string | bigint; token?: string; bare?: boolean }) {
+  const { amount, token, bare } = props;
   const { decimals } = useChain().genesis.params;
   return (
     <span class="number">
       {coins(amount, decimals)}
-      {!bare && <span class="unit"> {CURRENCY}</span>}
+      {!bare && <span class="unit"> {token ? `of the token ${shorten(token)}` : CURRENCY}</span>}
     </span>
   );
 }

@@ -4,7 +4,6 @@ import type { ComponentChild } from "preact";
 import {
   type Action,
   type Amount,
-  type ChainChange,
   FIRST_SALT,
   type Json,
   type Method,
@@ -63,13 +62,7 @@ function Party({ name, address }: { name: string; address: string }) {
   );
 }
 
-/** Only producers' commands and nodes sign these, so the client has no such `Action`. */
-interface ChangeStep {
-  type: "change";
-  step: { type: "propose"; change: ChainChange } | { type: "approve" | "ready"; proposal: string };
-}
-
-function Step({ step }: ChangeStep) {
+function Step({ step }: Extract<Action, { type: "change" }>) {
   const { terms } = useChain();
   if (step.type !== "propose")
     return (
@@ -90,7 +83,7 @@ function Step({ step }: ChangeStep) {
 }
 
 function describe(
-  action: Action | ChangeStep,
+  action: Action,
   args: Json,
   method?: Method,
   now?: Prepaid | null,
@@ -99,11 +92,13 @@ function describe(
     case "change":
       return <Step {...action} />;
     case "transfer":
+    case "transfer_token":
       return (
         <>
           <Fact name="Transfers">
-            <Coins amount={action.amount} />
+            <Coins amount={action.amount} token={"token" in action ? action.token : undefined} />
           </Fact>
+          {"token" in action && <Party name="Token" address={action.token} />}
           <Party name="To" address={action.to} />
           {action.memo && (
             <Fact name="Reference">
@@ -160,6 +155,11 @@ function describe(
           {action.value !== "0" && (
             <Fact name="Attached">
               <Coins amount={action.value} />
+            </Fact>
+          )}
+          {action.tokens && (
+            <Fact name="Attached">
+              <Coins {...action.tokens} />
             </Fact>
           )}
           <Fact name={now ? "Prepaid" : "Prepaid when sent"}>

@@ -30,7 +30,7 @@ pub(crate) struct Args {
     /// What the pages call the money
     #[arg(long, value_name = "NAME", default_value = "coins")]
     currency: Currency,
-    /// A token contract whose `send` and `balance` members may use
+    /// A token that the console shows to every member. They may also use its `send` and `balance`, if it has those
     #[arg(long = "token", value_name = "ADDRESS")]
     tokens: Vec<Address>,
     /// A meeting whose trustees may make its key and decrypt through the gateway. They get the records

@@ -9,8 +9,8 @@ use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_types::{
     Action, Address, Allocation, Amount, Basis, BlockHash, BlockRef, Body, Call, Certificate,
     ChainId, Conditions, Epochs, Genesis, Hash, Height, KeyChange, Motion, Nonce, Order, Params,
-    Phase, Producer, ProducerId, Round, Rules, SecretKey, Signature, Timestamp, Transaction, Units,
-    Vote, encode, invitation,
+    Phase, Producer, ProducerId, Round, Rules, SecretKey, Signature, SoftPasskey, Timestamp,
+    Tokens, Transaction, Units, Vote, encode, invitation,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
@@ -263,7 +263,18 @@ fn of_members(chain: ChainId) -> Vec<(&'static str, Transaction, bool)> {
     let stop = Action::Stop { contract: guardian, computation: marrowgate_types::TxId([8; 32]) };
     let conditions = Conditions { basis, max_price: Some(u64::MAX), by_passkey: false };
     let order = Body { conditions, ..sign(Some(Timestamp(9)), stop).body().clone() };
+    let tokens = Tokens { token: guardian, amount: Amount(u128::MAX) };
+    let in_token = |memo| sign(None, Action::TransferToken { to: other, tokens, memo });
+    let call = marrowgate_ledger::sandbox::call(other, "stake", vec![1]);
+    let passkey = SoftPasskey::from_seed(1);
+    let by_passkey = |key| {
+        Body { key: Some(key), ..in_token(None).body().clone() }.sign_by_passkey(&passkey).unwrap()
+    };
     let mut cases = vec![
+        ("a transfer of tokens", in_token(Some("März".into())), true),
+        ("a call with tokens", sign(None, call.with_tokens(tokens)), true),
+        ("a passkey's", by_passkey(passkey.address()), true),
+        ("a passkey's, as another key", by_passkey(other), false),
         ("an order with a basis and a greatest price", order.sign(&key(0)).unwrap(), true),
         ("a member's transfer with a memo", sign(Some(Timestamp(9)), memo), true),
         ("a claim", claim(key(0).address()), true),
