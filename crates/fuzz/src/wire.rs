@@ -7,8 +7,8 @@ use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_replica::{
-    Abridged, Config, Header, HeldBatch, Message, Part, Peer, Place, Replica, Request, Response,
-    Status, Verifier,
+    Abridged, Config, Foreword, Header, HeldBatch, Message, Part, Peer, Place, Remainder, Replica,
+    Request, Response, Status, Verifier,
 };
 use marrowgate_types::{
     Batch, BatchKind, Block, Certificate, Change, Decision, Genesis, Handover, Hash, Height, Phase,
@@ -62,6 +62,14 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Abridged(Abridged { block: block.clone(), anchor, parent }),
         Message::Consensus(consensus::Message::Proposal(Arc::new(proposal))),
         Message::Consensus(consensus::Message::Vote(vote)),
+        Message::Foreword(Foreword {
+            continuations: Some(block.continuations.clone()),
+            batches: block.batches.clone(),
+        }),
+        Message::Remainder(Box::new(Remainder {
+            abridged: Abridged { block: block.clone(), anchor, parent },
+            hash: block.hash(),
+        })),
         Message::Room(3),
         Message::Full(true),
         Message::Part(Part {

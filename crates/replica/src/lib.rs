@@ -66,9 +66,9 @@ pub use marrowgate_store::{
 };
 pub use marrowgate_types::{Allowance, Peer};
 pub use marrowgate_wire::{
-    Abridged, Endpoint, Exchange, Lane, MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, Message,
-    PROTOCOL_VERSIONS, Pace, Packet, Part, Place, Pulse, Request, Response, Status, Strain,
-    Tending, Version, Vitals, wide_connections,
+    Abridged, Endpoint, Exchange, Foreword, Lane, MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, Message,
+    PROTOCOL_VERSIONS, Pace, Packet, Part, Place, Pulse, Remainder, Request, Response, Status,
+    Strain, Tending, Version, Vitals, wide_connections,
 };
 pub use overlay::follower_wait_ms;
 pub use pin::PIN_FILE;

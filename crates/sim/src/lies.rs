@@ -89,9 +89,9 @@ fn withhold_batches(message: &Message, to: usize) -> Option<Vec<Message>> {
 fn withhold_votes(message: &Message, to: usize) -> Option<Vec<Message>> {
     let told = match message {
         _ if to.is_multiple_of(3) => return None,
-        Message::Consensus(Consensus::Vote(_) | Consensus::Proposal(_)) | Message::Abridged(_) => {
-            Vec::new()
-        }
+        Message::Consensus(Consensus::Vote(_) | Consensus::Proposal(_))
+        | Message::Abridged(_)
+        | Message::Remainder(_) => Vec::new(),
         Message::Consensus(Consensus::Status(status)) if !status.votes.is_empty() => {
             let status = consensus::Status { votes: Vec::new(), ..(**status).clone() };
             vec![Message::Consensus(Consensus::Status(Arc::new(status)))]
@@ -107,6 +107,8 @@ fn propose(message: &Message, change: impl FnOnce(Block) -> Option<Block>) -> Op
     let block = match &mut told {
         Message::Consensus(Consensus::Proposal(proposal)) => &mut Arc::make_mut(proposal).block,
         Message::Abridged(abridged) => &mut abridged.block,
+        // Its receiver cannot restore it, and asks for the whole.
+        Message::Remainder(remainder) => &mut remainder.abridged.block,
         _ => return None,
     };
     *block = Arc::new(change(Block::clone(block))?);

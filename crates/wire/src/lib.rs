@@ -5,6 +5,7 @@
 
 mod abridged;
 mod exchange;
+mod foreword;
 mod message;
 mod pace;
 mod part;
@@ -16,6 +17,7 @@ mod vitals;
 
 pub use abridged::{Abridged, Subject};
 pub use exchange::Exchange;
+pub use foreword::{Foreword, Remainder};
 pub use message::{Lane, Message, Packet, Place, Request, Response, Status};
 pub use pace::{Pace, chain_bytes_per_s, forwarded_bytes_per_s, wide_connections};
 pub use part::{Part, ShortName, short_name};

@@ -117,6 +117,10 @@ pub enum Message {
     Full(bool),
     /// From a leader to the other producers, and down the follower tree, from version 5 on.
     Part(crate::Part),
+    /// From a leader to the other producers, before its slot, from version 5 on.
+    Foreword(crate::Foreword),
+    /// An abridged proposal whose receiver has had its foreword.
+    Remainder(Box<crate::Remainder>),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -255,6 +259,8 @@ impl Message {
             | Self::Room(_)
             | Self::Full(_)
             | Self::Part(_)
+            | Self::Foreword(_)
+            | Self::Remainder(_)
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -287,6 +293,8 @@ impl Message {
             Self::Room(_) => "room",
             Self::Full(_) => "full",
             Self::Part(_) => "part",
+            Self::Foreword(_) => "foreword",
+            Self::Remainder(_) => "remainder",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",

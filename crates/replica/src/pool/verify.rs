@@ -165,7 +165,11 @@ impl Verifier {
             Message::Flush { .. } | Message::Flushed(_) => {
                 require_seats(is_producer && from.producer().is_some(), "only producers flush")?;
             }
-            Message::Abridged(_) | Message::Unabridge(_) | Message::Room(_) => {
+            Message::Abridged(_)
+            | Message::Foreword(_)
+            | Message::Remainder(_)
+            | Message::Unabridge(_)
+            | Message::Room(_) => {
                 let allowed = is_producer && from.producer().is_some();
                 require_seats(allowed, "only producers take part in consensus")?;
             }

@@ -4,16 +4,18 @@
 //! their votes. A receiver makes certificates of its own from those, and consensus gets only a whole
 //! proposal that passes the usual checks. So this decides nothing. A receiver that lacks the votes
 //! asks the leader for the whole.
+//!
+//! The same goes for the lists in a long block, which the leader has sent ahead as a [`Foreword`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_consensus::{self as consensus, Proposal};
-use marrowgate_types::{Certificate, Committees, ProducerId, Round, Vote};
+use marrowgate_types::{BatchHash, Certificate, Committees, Continuation, ProducerId, Round, Vote};
 
 use crate::io::Io;
 use crate::peers::{Link, Peers};
-use crate::{Abridged, Message, Peer};
+use crate::{Abridged, Foreword, Message, Peer, Remainder, Version};
 use marrowgate_wire::Subject;
 
 /// A proposal up to this size fits one packet, and goes whole.
@@ -26,13 +28,30 @@ const PATIENCE_MS: u64 = 10;
 const LIFE_MS: u64 = 200;
 
 #[derive(Default)]
-pub(super) struct Abridger {
+pub(crate) struct Abridger {
     /// Those whose signatures have been checked, and this producer's own. The latest first.
     votes: BTreeMap<ProducerId, VecDeque<Vote>>,
     /// Each leader's last proposal that lacks votes, and when it came.
     awaited: BTreeMap<ProducerId, Awaited>,
     /// This producer's last proposal, and who has had it only abridged.
     sent: Option<(Arc<Proposal>, BTreeSet<Peer>)>,
+    /// Each leader's last.
+    forewords: BTreeMap<Peer, Foreword>,
+    told: Option<Told>,
+}
+
+/// This producer's own foreword.
+struct Told {
+    round: Round,
+    foreword: Foreword,
+    /// The uptime at which it was begun. A later link has missed that.
+    began_ms: u64,
+}
+
+impl Told {
+    fn reaches(&self, link: &Link) -> bool {
+        link.version >= Version::FIFTH && link.since_ms < self.began_ms
+    }
 }
 
 struct Awaited {
@@ -97,8 +116,54 @@ impl Abridger {
         let (short, long): (Vec<_>, Vec<_>) =
             peers.producers().into_iter().partition(|peer| has_votes(&peers.links[peer]));
         self.sent = Some((proposal, short.iter().copied().collect()));
+        let told = self.told.take().filter(|it| it.round == abridged.block.round);
+        let remainder = told.as_ref().and_then(|it| it.foreword.shorten(&abridged));
+        let (shorter, short) = short.into_iter().partition(|peer| {
+            remainder.is_some() && told.as_ref().is_some_and(|it| it.reaches(&peers.links[peer]))
+        });
+        if let Some(remainder) = remainder {
+            io.send(shorter, &Message::Remainder(Box::new(remainder)));
+        }
         io.send(short, &Message::Abridged(abridged));
         io.send(long, &whole);
+    }
+
+    /// Tells the others how this producer's block of `round` will begin, once that is half a packet.
+    pub(crate) fn foretell(
+        &mut self,
+        io: &mut Io<'_>,
+        peers: &Peers,
+        round: Round,
+        (steps, batches): (Vec<Continuation>, Vec<BatchHash>),
+    ) {
+        if size_of_val(&steps[..]) + size_of_val(&batches[..]) < PACKET_BYTES / 2 {
+            return;
+        }
+        let earlier = self.told.take().filter(|it| it.round == round);
+        let rest = earlier.as_ref().and_then(|it| it.foreword.rest_of(&steps, &batches));
+        let (mut told, next) = match earlier.zip(rest) {
+            Some((told, rest)) => (told, Foreword { continuations: None, batches: rest.to_vec() }),
+            None => (
+                Told { round, foreword: Foreword::default(), began_ms: io.uptime_ms },
+                Foreword { continuations: Some(steps), batches },
+            ),
+        };
+        told.foreword.add(next.clone());
+        let to = peers.matching(|peer, link| peer.producer().is_some() && told.reaches(link));
+        io.send(to, &Message::Foreword(next));
+        self.told = Some(told);
+    }
+
+    pub(crate) fn hear_foreword(&mut self, from: Peer, next: Foreword) {
+        self.forewords.entry(from).or_default().add(next);
+    }
+
+    pub(crate) fn hear_remainder(&mut self, io: &mut Io<'_>, from: Peer, remainder: &Remainder) {
+        let restored = self.forewords.remove(&from).and_then(|it| it.restore(remainder));
+        match restored.zip(from.producer()) {
+            Some((abridged, leader)) => self.receive(io, leader, abridged),
+            None => io.send(vec![from], &Message::Unabridge(remainder.abridged.block.round)),
+        }
     }
 
     /// Answers a request for the whole proposal of `round`, once for each producer.

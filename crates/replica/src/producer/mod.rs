@@ -41,7 +41,7 @@ const HEARING_BEATS: u64 = 4;
 pub(crate) struct Producer {
     pub(crate) consensus: Consensus,
     pub(crate) stages: Stages,
-    abridger: Abridger,
+    pub(crate) abridger: Abridger,
     /// The latest proposal, until it has been executed.
     unexecuted: Option<(Round, BlockHash)>,
     id: ProducerId,

@@ -332,6 +332,14 @@ impl Replica {
             Message::Abridged(abridged) => {
                 self.with_producer(|it, around| it.hear_abridged(around, from, abridged));
             }
+            Message::Foreword(foreword) => {
+                self.with_producer(|it, _| it.abridger.hear_foreword(from, foreword));
+            }
+            Message::Remainder(remainder) => {
+                self.with_producer(|it, around| {
+                    it.abridger.hear_remainder(&mut around.io, from, &remainder)
+                });
+            }
             Message::Unabridge(round) => {
                 self.with_producer(|it, around| it.send_whole(around, from, round));
             }

@@ -5,6 +5,7 @@ use marrowgate_types::Units;
 use marrowgate_wire::{Part, Version, short_name};
 
 use super::Replica;
+use crate::chain::Naming;
 use crate::producer::taken_up_to;
 use crate::{Message, Peer, Place};
 
@@ -59,11 +60,18 @@ impl Replica {
         });
         if !next.is_empty() && weight >= least {
             let (first, batches) =
-                (earlier.len() as u16, next.into_iter().map(short_name).collect());
+                (earlier.len() as u16, next.iter().copied().map(short_name).collect());
             self.pass_part_on(
                 Part { round, parent: parent.hash, extensions, first, batches },
                 true,
             );
+            let (steps, _) = self.with_chain(|chain, around| {
+                chain.begun_after(around, parent, Naming::All, extensions)
+            })?;
+            let lists = (steps, [earlier, next].concat());
+            self.with_producer(|it, around| {
+                it.abridger.foretell(&mut around.io, around.peers, round, lists);
+            });
         }
         Some(())
     }

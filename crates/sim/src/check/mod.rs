@@ -268,8 +268,23 @@ impl Audit {
     }
 
     pub(crate) fn sent(&mut self, from: usize, message: &Message) -> Checked {
-        if let Message::Abridged(abridged) = message {
-            self.votes.note_proposed(&abridged.block);
+        match message {
+            Message::Abridged(abridged) => self.votes.note_proposed(&abridged.block),
+            Message::Foreword(next) => {
+                self.votes.forewords.entry(from).or_default().add(next.clone())
+            }
+            Message::Remainder(remainder) => {
+                let Some(whole) =
+                    self.votes.forewords.get(&from).and_then(|it| it.restore(remainder))
+                else {
+                    return Err(violation!(
+                        Wire,
+                        "node {from} has left out what it had not foretold"
+                    ));
+                };
+                self.votes.note_proposed(&whole.block);
+            }
+            _ => {}
         }
         let Message::Consensus(message) = message else { return Ok(()) };
         self.votes.note(message);

@@ -17,6 +17,8 @@ pub(super) struct Votes {
     proposed: BTreeMap<BlockHash, Arc<Block>>,
     prepared: BTreeSet<BlockHash>,
     pub(super) latest: Option<Arc<Block>>,
+    /// Each node's last.
+    pub(super) forewords: BTreeMap<usize, marrowgate_replica::Foreword>,
     pub(super) forged: BTreeSet<BlockHash>,
     pub(super) convicted: BTreeSet<ProducerId>,
 }
