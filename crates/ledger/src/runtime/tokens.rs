@@ -33,8 +33,8 @@ pub(crate) struct Purse {
     /// What it has paid or burned.
     pub(crate) spent: Amount,
     pub(crate) minted: Amount,
-    /// The most that keeps the supply within 128 bits, so that no credit overflows.
-    most_minted: Amount,
+    /// That of the start. With what is minted it fits 128 bits, so no credit overflows.
+    supply: Amount,
     pub(crate) burned: Amount,
     /// The credits that are not in `layer` yet.
     pub(crate) credits: Credits,
@@ -129,10 +129,9 @@ impl Host {
         }
         self.rulebook.limits.check(Limit::Purses, purses.len() + 1)?;
         let left = self.read_balance(token, owner, guest)?;
-        let most_minted = Amount(u128::MAX) - self.pinned().holders(token)?.supply;
+        let supply = self.pinned().holders(token)?.supply;
         let (spent, minted, burned, credits, layer) = Default::default();
-        let purse =
-            Purse { token, owner, left, spent, minted, most_minted, burned, credits, layer };
+        let purse = Purse { token, owner, left, spent, minted, supply, burned, credits, layer };
         Ok(self.effects.purses.push_mut(purse))
     }
 
@@ -167,8 +166,9 @@ impl Host {
     pub(super) fn token_mint(&mut self, args: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         self.credit_token(self.context.contract, args, guest, |purse, amount| {
             let minted = purse.minted.checked_add(amount);
-            purse.minted =
-                minted.filter(|&it| it <= purse.most_minted).ok_or(Cause::SupplyOverflow)?;
+            purse.minted = minted
+                .filter(|&it| it.checked_add(purse.supply).is_some())
+                .ok_or(Cause::SupplyOverflow)?;
             Ok(())
         })
     }
@@ -240,10 +240,14 @@ impl Host {
     pub(super) fn token_accept(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(self.prices().copy.of(size_of::<Tokens>()))?;
         let Some((tokens, false)) = self.pinned().attached else { return Ok(0) };
-        let purse = self.purse(tokens.token, guest)?;
-        // Only a simulation can attach more than there is.
-        let has = (purse.left + purse.spent).checked_add(tokens.amount);
-        purse.left = has.ok_or(Cause::AmountOverflow)? - purse.spent;
+        let Tokens { token, amount: needed } = tokens;
+        let purse = self.purse(token, guest)?;
+        // Only a simulation can attach more than all others have, and its credits could then overflow.
+        let available = purse.supply - purse.left - purse.spent;
+        if needed > available {
+            return Err(Cause::LacksTokens { token, needed, available }.into());
+        }
+        purse.left += needed;
         self.pinned().attached = Some((tokens, true));
         guest.write(out, &encode(&tokens))?;
         Ok(1)

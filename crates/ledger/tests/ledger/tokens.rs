@@ -6,7 +6,7 @@ use std::iter::repeat_n;
 use std::sync::LazyLock;
 
 use marrowgate_ledger::sandbox::Sandbox;
-use marrowgate_ledger::{BadCall, Cause, Kind, Limit, Refusal, Status};
+use marrowgate_ledger::{BadCall, Cause, Fault, Kind, Limit, Refusal, Status};
 use marrowgate_types::{Action, Address, Amount, Fuel, Params, Rules, Tokens, Units};
 
 use crate::puppet::*;
@@ -156,6 +156,12 @@ fn what_would_lose_or_make_up_tokens_is_refused() {
     let id = chain.send(unknown, transfer(bob(), tokens(issuer, 7)));
     assert!(matches!(cause(&chain.wait(id)), Cause::CannotPay { .. }));
     assert_eq!(chain.token_balance(issuer, unknown), Amount(7));
+
+    // A simulation can attach what its sender lacks, but no more than there is.
+    let greedy =
+        script().op(Op::Accept, &[]).on(issuer).with_tokens(tokens(issuer, u128::MAX - 10_000));
+    let simulated = chain.state().simulate_within::<Fault>(alice(), &greedy, |_| Ok(())).unwrap();
+    assert!(matches!(simulated.result.unwrap_err().cause, Cause::LacksTokens { .. }));
 
     let room = u128::MAX - chain.state().token_supply(issuer).unwrap().0;
     let too_much = script().mint(bob(), room).mint(alice(), 1);

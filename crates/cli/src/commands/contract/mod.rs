@@ -271,7 +271,8 @@ async fn simulate(args: Simulate, global: &Global) -> anyhow::Result<()> {
         let time = show::duration(blocks.saturating_mul(params.block_time_ms));
         format!("{blocks} block{}, {time}", if blocks == 1 { "" } else { "s" })
     };
-    let paid = format!("{} to {} accounts", run.paid.to_coins(params.decimals), run.credits);
+    let coins = (run.paid > Amount::ZERO).then(|| run.paid.to_coins(params.decimals));
+    let paid = format!("{} to {} accounts", coins.as_deref().unwrap_or("tokens"), run.credits);
     let memory = |most| format!("{} MiB, sent with {most}", run.memory_bytes.div_ceil(1 << 20));
     let mut fields = Fields::default();
     let cost = |it: &FunctionCost| format!("{:>9} {}", it.units.0, it.function);
