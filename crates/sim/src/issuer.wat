@@ -1,5 +1,5 @@
-;; A contract that issues a token. It burns what is attached, mints 1 for each holder, 1 for each of so many
-;; further payees, and 1,000 for its caller. The input is the payees (4 bytes), and whether to trap at the end (1).
+;; A contract that issues a token. It burns what is attached, mints for each holder their balance modulo 8,
+;; 1 for each of so many further payees, and 1,000 for its caller. The input is the payees (4 bytes), and whether to trap at the end (1).
 (module
   (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
   (import "marrowgate" "context" (func $context (param i32)))
@@ -18,7 +18,8 @@
     (if (call $accept (i32.const 96)) (then (call $burn (i32.const 128))))
     (block $listed (loop $holders
       (br_if $listed (i32.eqz (call $next (i32.const 288) (i32.const 160) (i32.const 208))))
-      (if (i64.ne (i64.load (i32.const 208)) (i64.const 0)) (then (call $mint (i32.const 161) (i32.const 16))))
+      (i64.store (i32.const 208) (i64.and (i64.load (i32.const 208)) (i64.const 7)))
+      (call $mint (i32.const 161) (i32.const 208))
       (br $holders)))
     (block $paid (loop $payees
       (br_if $paid (i32.eq (i32.load (i32.const 64)) (i32.load (i32.const 0))))

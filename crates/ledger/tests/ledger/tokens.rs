@@ -70,6 +70,8 @@ fn a_call_with_tokens_and_views_ends_alike_at_every_cut() {
         .pay(bob(), 3)
         .invoke(other, &script().pay(alice(), 1).mint(bob(), 9), None)
         .pay(bob(), 4)
+        // No cut falls in the first run of a module that can view.
+        .idle(2_000)
         .op(Op::Accept, &[])
         .pay_token(other, member(0), 2)
         .times(300)

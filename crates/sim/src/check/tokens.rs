@@ -18,8 +18,8 @@ const SAMPLE: usize = 32;
 struct Open {
     payout: Payout,
     attached: u128,
-    /// Those that it saw, once it has started.
-    holders: Option<Vec<Address>>,
+    /// What it mints for the holders that it saw, once it has started.
+    holders: Option<Vec<(Address, u128)>>,
 }
 
 #[derive(Default)]
@@ -73,8 +73,9 @@ impl TokenBooks {
     fn follow(&mut self, receipt: &Receipt) -> Checked<bool> {
         let Some(open) = self.open.get_mut(&receipt.id) else { return Ok(false) };
         if receipt.call().is_some_and(|it| it.started.is_some()) {
-            let held = self.balances.iter().filter(|it| *it.1 > 0);
-            open.holders.get_or_insert_with(|| held.map(|it| *it.0).collect());
+            open.holders.get_or_insert_with(|| {
+                self.balances.iter().map(|(&to, has)| (to, has % 8)).collect()
+            });
         }
         let ended = receipt.ended().then(|| self.open.remove(&receipt.id)).flatten();
         let Some(Open { payout, attached, holders }) = ended else { return Ok(false) };
@@ -85,12 +86,9 @@ impl TokenBooks {
                 || payout.traps && it.code() == "trap"
         });
         demand!(is_due, P6OnePiece, "payout {id} ended with {cause:?}");
-        let each = u128::from(cause.is_none());
-        holders
-            .into_iter()
-            .flatten()
-            .chain((0..payout.payees).map(payee))
-            .for_each(|to| self.add(to, each));
+        let credits =
+            holders.into_iter().flatten().chain((0..payout.payees).map(|it| (payee(it), 1)));
+        credits.for_each(|(to, amount)| self.add(to, if cause.is_none() { amount } else { 0 }));
         self.add(receipt.sender, if cause.is_none() { REWARD } else { attached });
         Ok(true)
     }

@@ -1,9 +1,11 @@
 //! A token through the commands, on a real node.
 
-use marrowgate_types::Address;
+use marrowgate_client::api::TxStatus;
+use marrowgate_client::{Signer, Wait};
+use marrowgate_types::{Action, Address, Amount, Hash, SecretKey, Tokens, Transaction};
 use serde_json::Value;
 
-use super::harness::{plan, user};
+use super::harness::{call, pay, plan, user};
 use crate::support::Network;
 
 /// Burns what is attached, and mints 1 for each of 300 accounts and 5 coins' worth for its caller.
@@ -67,4 +69,50 @@ async fn a_token_is_sent_once_attached_proven_listed_and_audited() {
     assert_eq!(net.client.token(token).await.unwrap().supply.0, 8_000_600);
     net.run(&format!("balance --token {bob}")).assert_error("there is no contract");
     net.json(&format!("audit {genesis}"));
+}
+
+#[tokio::test]
+#[ignore = "it measures processor time"]
+async fn a_token_transfer_costs_a_node_at_most_twice_a_plain_one() {
+    const SENDERS: u32 = 2_000;
+    const TRANSFERS: u32 = 40_000;
+    let net = Network::start(&plan(1, 0));
+    let code = wat::parse_str(ISSUER).unwrap();
+    let token = net.send(Action::Deploy { code, reads: Vec::new() }).await.contract.unwrap();
+    net.send(call(token, "issue", Vec::new(), 10_000)).await;
+    let seed = |number: u32| Hash::of(&number.to_le_bytes()).0;
+    let signer =
+        |number| Signer::new(net.devnet.genesis().chain(), SecretKey::from_seed(seed(number)));
+    let senders = Vec::from_iter((0..SENDERS).map(signer));
+    let pay_token = |to, amount| Action::TransferToken {
+        to,
+        tokens: Tokens { token, amount: Amount(amount) },
+        memo: None,
+    };
+    let ticks = || {
+        let stat =
+            std::fs::read_to_string(format!("/proc/{}/stat", net.devnet.node(0).pid().unwrap()));
+        stat.unwrap().split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum::<u64>()
+    };
+    let ticks_for = async |all: Vec<Transaction>| {
+        let before = ticks();
+        let ended = net.client.send_all(&all, Wait::FINAL, drop).await.unwrap();
+        assert!(ended.iter().all(|it| it.status == TxStatus::Succeeded));
+        ticks() - before
+    };
+    let funds =
+        senders.iter().flat_map(|it| [pay(it.address(), 100_000), pay_token(it.address(), 1_000)]);
+    ticks_for(funds.map(|it| net.sign(it)).collect()).await;
+    let mut sums = [0; 2];
+    for (round, is_token) in (1..).zip([false, true].repeat(3)) {
+        let transfer = |number: u32| {
+            let to = Address(seed(round * TRANSFERS + number));
+            let action = if is_token { pay_token(to, 1) } else { pay(to, 1) };
+            senders[(number % SENDERS) as usize].sign(action).unwrap()
+        };
+        let took = ticks_for((0..TRANSFERS).map(transfer).collect()).await;
+        println!("{TRANSFERS} transfers, of a token: {is_token}: {took} ticks");
+        sums[usize::from(is_token)] += took;
+    }
+    assert!(sums[1] <= 2 * sums[0]);
 }

@@ -342,48 +342,70 @@ impl Model {
     }
 }
 
+fn play(moves: Vec<Move>) {
+    let ((mut chain, puppets), accounts, mut model) = (START.clone(), accounts(), Model::default());
+    accounts[2..4].iter().for_each(|&it| chain.fund(it, RICH));
+    for token in puppets {
+        puppets
+            .into_iter()
+            .chain([alice()])
+            .for_each(|to| model.books.credit(to, tokens(token, 10_000)));
+        model.books.supplies.insert(token, 40_000);
+    }
+    for next in moves {
+        let (from, action, deals) = match next {
+            Move::Transfer { from, to, token, amount } => {
+                (from, transfer(accounts[to], tokens(puppets[token], amount)), None)
+            }
+            Move::Call { from, puppet, attached, deals } => {
+                let attached = attached.map(|(token, amount)| tokens(puppets[token], amount));
+                (
+                    from,
+                    Action::Call(script_of(&deals).on(puppets[puppet])).with_tokens(attached),
+                    Some(deals),
+                )
+            }
+            Move::Cancel(which) => {
+                let held =
+                    Vec::from_iter(model.open.keys().filter(|&&id| chain.receipt(id).is_some()));
+                (!held.is_empty()).then(|| cancel(&mut chain, **which.get(&held)));
+                continue;
+            }
+            Move::Block => {
+                model.block(&mut chain);
+                continue;
+            }
+        };
+        let id = chain.send(accounts[from], action.clone());
+        model.open.extend(deals.map(|deals| (id, (deals, action.tokens()))));
+        model.sent.insert(id, action);
+    }
+    for left in (0..1_000).rev() {
+        model.block(&mut chain);
+        if model.open.is_empty() && chain.state().unfolded_credits() == 0 {
+            break;
+        }
+        assert!(left > 0, "the calls never end, or their credits are never folded");
+    }
+    for (&(token, holder), &balance) in &model.books.balances {
+        assert_eq!(chain.token_balance(token, holder).0, balance);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
     #[test]
     fn payouts_among_transfers_and_cancels_do_what_the_model_does(moves in vec(a_move(), 10..60)) {
-        let ((mut chain, puppets), accounts, mut model) = (START.clone(), accounts(), Model::default());
-        accounts[2..4].iter().for_each(|&it| chain.fund(it, RICH));
-        for token in puppets {
-            puppets.into_iter().chain([alice()]).for_each(|to| model.books.credit(to, tokens(token, 10_000)));
-            model.books.supplies.insert(token, 40_000);
-        }
-        for next in moves {
-            let (from, action, deals) = match next {
-                Move::Transfer { from, to, token, amount } => {
-                    (from, transfer(accounts[to], tokens(puppets[token], amount)), None)
-                }
-                Move::Call { from, puppet, attached, deals } => {
-                    let attached = attached.map(|(token, amount)| tokens(puppets[token], amount));
-                    (from, Action::Call(script_of(&deals).on(puppets[puppet])).with_tokens(attached), Some(deals))
-                }
-                Move::Cancel(which) => {
-                    let held = Vec::from_iter(model.open.keys().filter(|&&id| chain.receipt(id).is_some()));
-                    (!held.is_empty()).then(|| cancel(&mut chain, **which.get(&held)));
-                    continue;
-                }
-                Move::Block => {
-                    model.block(&mut chain);
-                    continue;
-                }
-            };
-            let id = chain.send(accounts[from], action.clone());
-            model.open.extend(deals.map(|deals| (id, (deals, action.tokens()))));
-            model.sent.insert(id, action);
-        }
-        for left in (0..1_000).rev() {
-            model.block(&mut chain);
-            if model.open.is_empty() && chain.state().unfolded_credits() == 0 {
-                break;
-            }
-            prop_assert!(left > 0, "the calls never end, or their credits are never folded");
-        }
-        for (&(token, holder), &balance) in &model.books.balances {
-            prop_assert_eq!(chain.token_balance(token, holder).0, balance);
-        }
+        play(moves);
     }
+}
+
+/// Each call leaves the line in the block in which the last has landed, before any folding.
+#[test]
+fn namesakes_with_bases_and_unfolded_credits_are_listed_once() {
+    let call =
+        |deal| Move::Call { from: 0, puppet: 0, attached: None, deals: vec![deal, Deal::Idle] };
+    let mint = call(Deal::MintToCrowd { crowd: Crowd { count: 400, offset: 28 }, each: 3 });
+    let list = call(Deal::MintToHolders { token: 0, each: 1 });
+    play(vec![mint.clone(), list.clone(), mint, list.clone(), list]);
 }
