@@ -77,6 +77,11 @@ fn a_new_project_overwrites_nothing_and_needs_a_name_that_cargo_takes() {
         assert!(support::refusal(dir.path(), words).contains(cause), "{words}");
     }
     assert_eq!(std::fs::read_to_string(source).unwrap(), "mine");
+
+    support::json(dir.path(), "contract new lean --git file:///marrowgate --rev v1");
+    let manifest = std::fs::read_to_string(dir.path().join("lean/Cargo.toml")).unwrap();
+    assert_eq!(manifest.matches(r#" = { git = "file:///marrowgate", rev = "v1" }"#).count(), 2);
+    assert!(!dir.path().join("lean/.marrowgate").try_exists().unwrap());
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! `marrowgate contract new` and `build`.
 //!
-//! A new project gets its own copy of the SDK and of the crates that its tests run on, so it needs
-//! none of them from a registry. `kit/` links to their sources, and packaging follows the links.
+//! A new project gets its own copy of the SDK and of the crates that its tests run on, unless it names a
+//! Git repository. So it needs none of them from a registry.
+//! `kit/` links to their sources, and packaging follows the links.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -29,6 +30,12 @@ const RENAMED: [(&str, &str); 4] = [
 pub(super) struct New {
     /// The folder to make. Its last part names the contract
     dir: PathBuf,
+    /// Depend on the SDK's crates in this Git repository of Marrowgate, in place of copying them
+    #[arg(long, value_name = "URL")]
+    git: Option<String>,
+    /// The tag or commit to use there, which should be that of the chain's release [default: the latest]
+    #[arg(long, value_name = "REV", requires = "git")]
+    rev: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -38,7 +45,7 @@ pub(super) struct Build {
     dir: PathBuf,
 }
 
-pub(super) fn new(New { dir }: New, global: &Global) -> anyhow::Result<()> {
+pub(super) fn new(New { dir, git, rev }: New, global: &Global) -> anyhow::Result<()> {
     let name = dir.file_name().and_then(|name| name.to_str()).filter(|name| is_crate_name(name));
     let name = name.context(
         "the folder's name must begin with a letter, have only a-z, A-Z, 0-9, `-` and `_`, and not \
@@ -46,7 +53,10 @@ pub(super) fn new(New { dir }: New, global: &Global) -> anyhow::Result<()> {
     )?;
     let is_free = is_vacant(&dir).with_context(|| format!("cannot read {}", dir.display()))?;
     ensure!(is_free, "{} exists already: choose another name", dir.display());
-    write_project(&dir, name).with_context(|| format!("cannot write to {}", dir.display()))?;
+    let rev = rev.map(|rev| format!(", rev = {}", json!(rev))).unwrap_or_default();
+    let source = git.map(|url| format!("git = {}{rev}", json!(url)));
+    write_project(&dir, name, source)
+        .with_context(|| format!("cannot write to {}", dir.display()))?;
     let next = format!(
         "Made {}. In that folder, run `cargo test` and `marrowgate contract build`.",
         dir.display()
@@ -80,11 +90,21 @@ fn is_crate_name(name: &str) -> bool {
         && !name.starts_with("marrowgate")
 }
 
-fn write_project(dir: &Path, name: &str) -> std::io::Result<()> {
+/// Its crates come from `source`, which is a part of a manifest, or else from a copy.
+fn write_project(dir: &Path, name: &str, source: Option<String>) -> std::io::Result<()> {
     extract(&TEMPLATE, dir)?;
-    extract(&KIT, &dir.join(KIT_FOLDER))?;
-    let manifest = dir.join("Cargo.toml");
-    fs::write(&manifest, fs::read_to_string(&manifest)?.replacen("NAME", name, 1))
+    let path = dir.join("Cargo.toml");
+    let mut manifest = fs::read_to_string(&path)?.replacen("NAME", name, 1);
+    match source {
+        None => extract(&KIT, &dir.join(KIT_FOLDER))?,
+        Some(source) => {
+            for copied in ["sdk", "devkit"] {
+                manifest =
+                    manifest.replace(&format!("path = \"{KIT_FOLDER}/crates/{copied}\""), &source);
+            }
+        }
+    }
+    fs::write(path, manifest)
 }
 
 fn extract(from: &Dir<'_>, root: &Path) -> std::io::Result<()> {
