@@ -22,7 +22,7 @@ pub(crate) fn is_second() -> bool {
 }
 
 /// Runs `here` on this thread and `there` on another.
-pub(crate) fn both<A, B: Send>(
+pub fn both<A, B: Send>(
     here: impl FnOnce() -> A,
     there: impl FnOnce() -> B + Send,
 ) -> (A, B) {

@@ -53,6 +53,7 @@ mod trie;
 mod value;
 mod warm;
 
+pub use fork::both as side_by_side;
 pub use hold::Hold;
 use marrowgate_disk::DiskError;
 use marrowgate_types::Hash;

@@ -7,7 +7,6 @@ use marrowgate_types::{Address, Amount, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
 use crate::failure::BadUpgrade;
-use crate::rules::Rulebook;
 use crate::runtime::execution::{Ending, Execution, FrozenPages, frozen_effects, frozen_input};
 use crate::runtime::host::{Effects, Host};
 use crate::runtime::nest::{Blocker, Nest, Nested, Staged};
@@ -19,7 +18,6 @@ use crate::world::parked::Parked;
 use crate::world::prepaid::{Prepaid, Progress, least_fuel};
 use crate::world::request::Request;
 use crate::world::schedule::{Group, Live};
-use crate::world::storage::far;
 use crate::world::table::numbered;
 use crate::world::{Location, World};
 use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status, TokenPayments};
@@ -229,23 +227,6 @@ impl Block {
         }
         if self.world.rulebook.has_conditions {
             self.world.facts.date_cancel(contract, count, self.world.time)?;
-        }
-        Ok(())
-    }
-
-    /// Moves the credits to the call's layers once they are too many to keep at hand.
-    pub(crate) fn stage_credits(&mut self, effects: &mut Effects) -> Result<()> {
-        for (token, credits, layer) in effects.payouts() {
-            if credits.merged().len() <= MAX_DIRECT_CREDITS {
-                continue;
-            }
-            let Rulebook { counts_chunks, rates, .. } = self.world.rulebook;
-            let is_fresh = !counts_chunks || self.world.has_backlog();
-            let (layers, mut credits) =
-                (&mut self.world.accounts_in(token)?.layers, std::mem::take(credits));
-            let counted = if *counts_chunks { std::convert::identity } else { far };
-            self.effort.spend(rates.chunk * layers.loads(*layer, &mut credits, counted)?);
-            *layer = Some(layers.stage(*layer, credits, is_fresh)?);
         }
         Ok(())
     }

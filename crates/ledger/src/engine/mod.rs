@@ -16,6 +16,7 @@ pub(crate) mod ledger;
 pub(crate) mod orders;
 pub(crate) mod procedures;
 pub(crate) mod scheduler;
+mod staging;
 mod steps;
 pub(crate) mod transactions;
 pub(crate) mod upgrades;

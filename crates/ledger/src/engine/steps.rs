@@ -12,6 +12,8 @@ use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::engine::block::{Block, Unfinished};
 use crate::engine::scheduler::shares::{CREDITS_AT_ONCE, has_time_to_spare, sure};
+use crate::engine::staging::Unstaged;
+use crate::runtime::effort::Effort;
 use crate::runtime::execution::{Ending, Execution, FrozenPages};
 use crate::world::prepaid::Progress;
 use crate::world::schedule::Live;
@@ -28,6 +30,15 @@ pub(crate) struct Stepped {
     /// The part of its offer that its fuel or its pages took.
     taken: Fuel,
     is_cut_short: bool,
+}
+
+/// Why a timed step has stopped running.
+enum Pause {
+    /// It has ended, or has used its offer.
+    Over(Option<Ending>),
+    CutShort,
+    /// It holds many credits. If effort `may_cut` it here, it ends should they use up the offer.
+    ToStage { may_cut: bool },
 }
 
 impl Block {
@@ -144,29 +155,42 @@ impl Block {
         // A call pays for no depth that it has made itself, so a slice could make 100 MB.
         let piece = if self.effort.footprint.is_some() { least } else { slice };
         let (start, mut slice_end) = (execution.fuel_used(), slice);
-        loop {
+        let stages_often = self.world.rulebook.counts_chunks;
+        let mut run = |execution: &mut Execution, effort: &mut Effort| loop {
             let taken = execution.fuel_used() - start;
             let (left, left_of_slice) = (offer - taken, slice_end - taken);
             let fuel = piece.min(left).min(left_of_slice);
             let paid_before = execution.host.effects.transfers;
-            let ending = execution.run_in_block(fuel, max_units, &mut self.effort)?;
-            let is_dear = execution
-                .spend_on_slice(&mut self.effort, execution.host.effects.transfers - paid_before);
+            let ending = execution.run_in_block(fuel, max_units, effort)?;
+            let is_dear =
+                execution.spend_on_slice(effort, execution.host.effects.transfers - paid_before);
             if ending.is_some() || fuel == left || execution.is_out_of_pages() {
-                return Ok((ending, false));
-            }
-            // What staging takes is known only once it is done, so it must not all be left to the end.
-            let effects = &mut execution.host.effects;
-            if self.world.rulebook.counts_chunks
-                && effects.payouts().any(|it| it.1.len() >= CREDITS_AT_ONCE)
-            {
-                self.stage_credits(effects)?;
-            }
-            if (fuel == left_of_slice || is_dear) && !self.effort.is_on_offer() {
-                return Ok((None, true));
+                return Ok(Pause::Over(ending));
             }
             if fuel == left_of_slice {
                 slice_end = execution.fuel_used() - start + slice;
+            }
+            let may_cut = fuel == left_of_slice || is_dear;
+            // What staging takes depends on the layer, so it must not all be left to the end.
+            let mut payouts = execution.host.effects.payouts();
+            if stages_often && payouts.any(|it| it.1.len() >= CREDITS_AT_ONCE) {
+                return Ok(Pause::ToStage { may_cut });
+            }
+            if may_cut && !effort.is_on_offer() {
+                return Ok(Pause::CutShort);
+            }
+        };
+        let mut unstaged = Unstaged::default();
+        loop {
+            match unstaged.stage_during(&mut self.world, || run(execution, &mut self.effort))? {
+                Pause::Over(ending) => return Ok((ending, false)),
+                Pause::CutShort => return Ok((None, true)),
+                Pause::ToStage { may_cut } => {
+                    unstaged = self.take_credits(&mut execution.host.effects)?;
+                    if may_cut && !self.effort.is_on_offer() {
+                        return unstaged.stage(&mut self.world).map(|()| (None, true));
+                    }
+                }
             }
         }
     }
