@@ -27,6 +27,7 @@ use crate::{
         Packs,
         families::Families,
         recover::{Recovered, recover},
+        stretches::Streak,
         writer::Writer,
     },
     pin::Pins,
@@ -271,6 +272,14 @@ impl Store {
 
     pub(crate) fn load_listed(&self, link: &Link) -> Result<Node> {
         of_tree(self.load(link, Want::Listed)?)
+    }
+
+    /// The same for a listing that may be long.
+    pub(crate) fn load_in_streak(&self, link: &Link, streak: &mut Streak) -> Result<Node> {
+        if let Some(cell) = link.cell().filter(|cell| cell.is_saved() && cell.node().is_none()) {
+            streak.note(&self.0.packs, cell.known_hash());
+        }
+        self.load_listed(link)
     }
 
     /// Runs `work` as the only writer. If it fails, the packs may be in any state, so none follows.

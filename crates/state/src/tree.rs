@@ -9,6 +9,7 @@ use crate::{
     MAX_KEY_BYTES, MAX_LINKS, MAX_VALUE_BYTES, Result, Store, Value, check_size, fork,
     link::Link,
     node::Node,
+    packs::stretches::Streak,
     pin::Pin,
     trie::{
         bucket::Entry,
@@ -243,7 +244,8 @@ impl Tree {
 
     /// The entries whose keys start with `prefix` and are not less than `from`, in key order.
     pub fn range(&self, prefix: &[u8], from: &[u8]) -> Iter {
-        Iter { tree: self.clone(), scan: Scan::new(self.link().clone(), prefix, from), loads: 0 }
+        let scan = Scan::new(self.link().clone(), prefix, from);
+        Iter { tree: self.clone(), scan, loads: 0, streak: Streak::default() }
     }
 }
 
@@ -262,6 +264,7 @@ pub struct Iter {
     tree: Tree,
     scan: Scan,
     loads: u64,
+    streak: Streak,
 }
 
 impl Iter {
@@ -270,7 +273,7 @@ impl Iter {
         let store = self.tree.store();
         let load = |link: &Link| {
             self.loads += 1;
-            store.load_listed(link)
+            store.load_in_streak(link, &mut self.streak)
         };
         Ok(self.scan.peek(load)?.map(|entry| (entry.key, entry.bytes)))
     }

@@ -17,6 +17,28 @@ pub(crate) struct Stretch {
     number: u32,
 }
 
+/// Notices that a listing's cold chunks lie side by side, as they do where one checkpoint wrote them.
+#[derive(Default)]
+pub(crate) struct Streak {
+    stretch: Option<Stretch>,
+    chunks: u32,
+}
+
+impl Streak {
+    /// So many in one stretch are no accident.
+    const CHUNKS: u32 = 8;
+
+    /// Notes a chunk that is about to be read. In a streak, the disk begins on what follows it.
+    pub(crate) fn note(&mut self, packs: &Packs, hash: Hash) {
+        let stretch = packs.stretch_of(hash);
+        self.chunks = if stretch == self.stretch { self.chunks.saturating_add(1) } else { 1 };
+        self.stretch = stretch;
+        if let (Some(stretch), Self::CHUNKS) = (stretch, self.chunks) {
+            packs.read_ahead(Stretch { number: stretch.number + 1, ..stretch });
+        }
+    }
+}
+
 impl Packs {
     /// Where the chunk `hash` probably begins.
     pub(crate) fn stretch_of(&self, hash: Hash) -> Option<Stretch> {
@@ -26,7 +48,7 @@ impl Packs {
 
     fn with_bytes(&self, stretch: Stretch, advise: fn(&RecordReader, Range<u64>)) {
         let reader = self.readers.read().get(&stretch.pack).cloned();
-        let start = u64::from(stretch.number * STRETCH_BYTES);
+        let start = u64::from(stretch.number) * u64::from(STRETCH_BYTES);
         reader.inspect(|reader| advise(reader, start..start + u64::from(STRETCH_BYTES)));
     }
 
