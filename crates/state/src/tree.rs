@@ -12,7 +12,7 @@ use crate::{
     packs::stretches::Streak,
     pin::Pin,
     trie::{
-        bucket::Entry,
+        bucket::{self, Entry},
         change::{Change, Rewriter},
         compare, many, range,
         read::{self, Finder, Scan},
@@ -76,9 +76,12 @@ impl Tree {
 
     /// The value at `key`.
     pub fn get(&self, key: &[u8]) -> Result<Option<Value>> {
-        self.get_with(key, |link| self.store().load_tree(link))
+        let bucket = read::bucket_for(self.link(), key, |link| self.store().load_tree(link))?;
+        let entry = bucket.as_ref().and_then(|bucket| bucket::find(bucket, key));
+        Ok(entry.map(|entry| Value::of(self.store(), entry)))
     }
 
+    /// The same by the path that a proof must hold.
     pub(crate) fn get_with(
         &self,
         key: &[u8],

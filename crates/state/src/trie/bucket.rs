@@ -78,6 +78,11 @@ pub(super) fn entries(bucket: &Node) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || place.advance(bucket))
 }
 
+pub(crate) fn find<'a>(bucket: &'a Node, key: &[u8]) -> Option<Entry<'a>> {
+    // Neighbours start alike, so their ends tell them apart soonest.
+    entries(bucket).find(|entry| entry.key.last() == key.last() && entry.key == key)
+}
+
 /// Whether the entries use up exactly the body and the links.
 pub(crate) fn is_well_formed(bucket: &Node) -> bool {
     let mut place = Place::default();

@@ -41,6 +41,22 @@ pub(crate) fn rank<E>(
     Ok(before + bucket::entries(&node).take_while(|entry| entry.key < key).count() as u64)
 }
 
+/// The bucket in which `key` would lie. Unlike a [`Finder`] it keeps no path, and ends as soon as the key
+/// strays from a branch's prefix.
+pub(crate) fn bucket_for<E>(
+    root: &Link,
+    key: &[u8],
+    mut load: impl FnMut(&Link) -> Result<Node, E>,
+) -> Result<Option<Node>, E> {
+    let mut node = load(root)?;
+    while let Some(branch) = Branch::of(&node) {
+        let child = branch.child(slot(key, branch.depth));
+        let Some(child) = child.filter(|_| branch.side_of(key) == Equal) else { return Ok(None) };
+        node = load(child)?;
+    }
+    Ok(Some(node))
+}
+
 /// Looks up keys in one tree, and keeps the path to the last.
 pub(crate) struct Finder {
     /// Each chunk, with the number of leading nibbles that chose it.
@@ -92,8 +108,7 @@ impl Finder {
     /// The entry of the key that the path leads to.
     pub(crate) fn entry(&self, key: &[u8]) -> Option<Entry<'_>> {
         let bucket = Some(self.last()).filter(|node| node.kind() == Kind::Bucket)?;
-        // Neighbours start alike, so their ends tell them apart soonest.
-        bucket::entries(bucket).find(|entry| entry.key.last() == key.last() && entry.key == key)
+        bucket::find(bucket, key)
     }
 
     /// For each chunk on the path, from the root down, the number of leading nibbles that chose it.
