@@ -22,10 +22,7 @@ pub(crate) fn is_second() -> bool {
 }
 
 /// Runs `here` on this thread and `there` on another.
-pub fn both<A, B: Send>(
-    here: impl FnOnce() -> A,
-    there: impl FnOnce() -> B + Send,
-) -> (A, B) {
+pub fn both<A, B: Send>(here: impl FnOnce() -> A, there: impl FnOnce() -> B + Send) -> (A, B) {
     let mut theirs = None;
     let ours = SECOND.with(|second| {
         second.in_place_scope(|scope| {

@@ -38,7 +38,9 @@ enum Pause {
     Over(Option<Ending>),
     CutShort,
     /// It holds many credits. If effort `may_cut` it here, it ends should they use up the offer.
-    ToStage { may_cut: bool },
+    ToStage {
+        may_cut: bool,
+    },
 }
 
 impl Block {

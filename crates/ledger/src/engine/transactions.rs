@@ -5,7 +5,10 @@
 //! The exception is one whose key may not act for its sender, which touches nothing of the sender's
 //! but, in a frozen account, its nonce.
 
-use marrowgate_types::{Action, Address, Amount, Body, Call, Hash, Nonce, Transaction, Units};
+use marrowgate_state::side_by_side;
+use marrowgate_types::{
+    Action, Address, Amount, Body, Call, Hash, KeyChange, Nonce, Transaction, Units,
+};
 
 use crate::engine::authority::Verdict;
 use crate::engine::bill::{Bill, over_max_price};
@@ -24,6 +27,15 @@ use crate::{CallReceipt, Cause, Denial, Entry, Kind, Receipt, Repeat, Result, St
 
 /// So many calls take some milliseconds.
 const MANY_CALLS: usize = 512;
+/// Checking the keys of so many claims takes half a millisecond.
+const MANY_CLAIMS: usize = 128;
+
+fn claimed_key(transaction: &Transaction) -> Option<Address> {
+    match transaction.body().action {
+        Action::Keys(KeyChange::Claim { key, .. }) => Some(key),
+        _ => None,
+    }
+}
 
 /// The sender, and the recipient if it is a transfer.
 fn accounts_of(transaction: &Transaction) -> [Address; 2] {
@@ -37,6 +49,16 @@ impl Block {
         self.world.accounts.rows.reserve(transactions.len());
         self.world.prefetch_senders(transactions.iter().map(|it| it.body()))?;
         self.outcome.receipts.reserve(transactions.len());
+        let keys = Vec::from_iter(transactions.iter().filter_map(|it| claimed_key(it)));
+        if keys.len() < MANY_CLAIMS {
+            return self.apply_reading_ahead(transactions);
+        }
+        // The verdicts are remembered, and the other core soon gets ahead.
+        let check = || keys.iter().for_each(|key| _ = key.can_sign());
+        side_by_side(|| self.apply_reading_ahead(transactions), check).0
+    }
+
+    fn apply_reading_ahead(&mut self, transactions: &[&Transaction]) -> Result<()> {
         let calls = transactions.iter().filter(|it| matches!(it.body().action, Action::Call(_)));
         if calls.count() < MANY_CALLS {
             return self.apply_in_turn(transactions);
