@@ -8,6 +8,7 @@ mod ballots;
 mod chain;
 mod collections;
 mod passes;
+mod reports;
 mod restarts;
 mod sheets;
 mod storage;
@@ -25,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 21] = [
+pub const TARGETS: [Target; 22] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
     Target { name: "pass", seeds: passes::passes, check: passes::check },
     Target { name: "card", seeds: restarts::cards, check: restarts::check_card },
@@ -45,6 +46,7 @@ pub const TARGETS: [Target; 21] = [
     Target { name: "bank_lists", seeds: sheets::bank_lists, check: sheets::check_bank_lists },
     Target { name: "bank_records", seeds: sheets::bank_records, check: sheets::check_bank_records },
     Target { name: "pairs", seeds: sheets::pairs, check: sheets::check_pairs },
+    Target { name: "report", seeds: reports::reports, check: reports::check },
     Target { name: "parcel", seeds: backup::parcels, check: backup::check_parcel },
     Target { name: "bundle", seeds: backup::bundles, check: backup::check_bundle },
 ];

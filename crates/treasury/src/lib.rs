@@ -25,6 +25,7 @@ mod invitees;
 mod list;
 pub mod load;
 mod merkle;
+mod nacha;
 mod narrowing;
 mod new_accounts;
 mod packing;

@@ -16,6 +16,7 @@ use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
 
 pub use self::run::BankFile;
+pub(crate) use self::scheme::{can_spell, in_basic_letters};
 pub use self::written::Written;
 
 /// The most characters that SEPA allows in a name.
@@ -44,6 +45,18 @@ pub enum BadAccount {
     Iban,
     #[error("the BIC is not valid: it has 8 or 11 letters and digits, and may be left out")]
     Bic,
+    #[error(
+        "the account number must have 4 to 17 digits, all shown. Keep its column as text, or a spreadsheet \
+         rounds it and drops its first zeros"
+    )]
+    Number,
+    #[error(
+        "the routing number is not valid: it has 9 digits. If a spreadsheet has dropped its first zero, the \
+         account numbers have lost theirs too, so export them again as text"
+    )]
+    Routing,
+    #[error("the type of account must be checking or savings")]
+    Kind,
 }
 
 impl BankAccount {
@@ -118,6 +131,14 @@ pub enum Unfit {
     Unspellable(String),
     #[error("the account of {0} is a QR-IBAN, which is only for QR-bills: give the ordinary IBAN")]
     QrIban(String),
+    #[error("--routing is not valid: it has 9 digits")]
+    BadRouting,
+    #[error(
+        "--company-id takes 10 digits or capitals, and --origin 9 or 10: your bank assigns them"
+    )]
+    BadCompanyId,
+    #[error("a NACHA file pays only USD")]
+    NotDollars,
 }
 
 /// One payment.

@@ -1,6 +1,7 @@
 //! A treasurer, officers and a member at the command line, against real nodes.
 
 mod accounts;
+mod american_banks;
 mod bank;
 mod bank_payouts;
 mod boards;

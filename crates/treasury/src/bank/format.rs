@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::Amount;
 
 use super::{BankError, FileId, Header, Reference, Result};
-use crate::currency_decimals;
 use crate::pain001::{BadAccount, BankAccount, Message, Transfer, Unfit, Version};
+use crate::{Due, currency_decimals, nacha};
 
 /// A file is made in memory.
 pub const MAX_FILE_ROWS: u64 = 500_000;
@@ -17,9 +17,10 @@ pub const MAX_FILE_ROWS: u64 = 500_000;
 pub struct Account {
     /// Its holder.
     pub name: String,
-    /// Its IBAN.
+    /// Its IBAN, or in the United States its number.
     pub number: String,
-    /// Its bank's BIC, which may be empty.
+    /// Its bank's BIC, which may be empty. In the United States it is the routing number and the type of
+    /// account, such as `021000021 savings`.
     pub bank: String,
 }
 
@@ -39,6 +40,12 @@ pub enum Format {
         /// The payer's street, postcode, town and country's code.
         address: Option<[String; 4]>,
     },
+    /// NACHA's credits, in the United States. The payer has its company id as its number, and the routing
+    /// number alone as its bank.
+    Nacha {
+        /// What the bank wants as a file's immediate origin.
+        sender: String,
+    },
 }
 
 impl Format {
@@ -49,7 +56,9 @@ impl Format {
         number: &str,
         bank: &str,
     ) -> std::result::Result<Account, BadAccount> {
-        let Self::Pain001 { .. } = self;
+        if let Self::Nacha { .. } = self {
+            return nacha::account(name, number, bank);
+        }
         let [name, number, bank] = BankAccount::new(name, number, bank)?.parts().map(String::from);
         Ok(Account { name, number, bank })
     }
@@ -58,6 +67,7 @@ impl Format {
     pub fn extension(&self) -> &'static str {
         match self {
             Self::Pain001 { .. } => "xml",
+            Self::Nacha { .. } => "ach",
         }
     }
 }
@@ -113,12 +123,29 @@ impl Instruction {
         if !(1..=MAX_FILE_ROWS).contains(&self.most_rows) || !self.day.iter().all(is_day) {
             return Err(BankError::UnsoundInstruction);
         }
-        let (step, payer) = (self.step()?, self.payer.as_iban()?);
-        self.message(&payer).check()?;
+        let step = self.step()?;
+        let payer = match &self.format {
+            Format::Nacha { .. } if self.currency != "USD" => return Err(Unfit::NotDollars.into()),
+            Format::Nacha { sender } => {
+                nacha::Origin { payer: &self.payer, sender }.check().map(|()| None)?
+            }
+            Format::Pain001 { .. } => Some(self.payer.as_iban()?),
+        };
+        payer.iter().try_for_each(|it| self.message(it).check())?;
         Ok(move |id: &str, amount: Amount, account: &Account| {
             let (member, coins) = (|| format!("member {id:?}"), || amount.to_coins(self.decimals));
-            let transfer = Transfer { reference: member(), amount, to: &account.as_iban()? };
-            match self.message(&payer).check_transfer(&transfer) {
+            let checked = match &payer {
+                Some(payer) => {
+                    let to = &account.as_iban()?;
+                    self.message(payer).check_transfer(&Transfer {
+                        reference: member(),
+                        amount,
+                        to,
+                    })
+                }
+                None => nacha::check_payment(member(), self.cents(amount), account),
+            };
+            match checked {
                 _ if amount == Amount::ZERO || !amount.0.is_multiple_of(step.0) => {
                     Err(BankError::Fraction(member(), coins()))
                 }
@@ -137,7 +164,18 @@ impl Instruction {
         const MOST_STEPS: u128 = 10u128.pow(17);
         let most = self.most_total.map_or(u128::MAX, |it| it.0);
         let most = most.min(self.step().map_or(0, |it| it.0.saturating_mul(MOST_STEPS)));
-        rows < self.most_rows && total.checked_add(amount).is_some_and(|it| it.0 <= most)
+        let fits_format = |sum| match self.format {
+            Format::Pain001 { .. } => true,
+            Format::Nacha { .. } => self.cents(sum) <= nacha::MAX_FILE_CENTS,
+        };
+        let sum = total.checked_add(amount);
+        rows < self.most_rows && sum.is_some_and(|it| it.0 <= most && fits_format(it))
+    }
+
+    /// An amount of dollars in cents, rounded down.
+    fn cents(&self, amount: Amount) -> u128 {
+        let coin = 10u128.saturating_pow(self.decimals.into());
+        if coin < 100 { amount.0.saturating_mul(100 / coin) } else { amount.0 / (coin / 100) }
     }
 
     /// Writes one file of the payout with this `header`.
@@ -148,6 +186,21 @@ impl Instruction {
         credits: &[Credit],
         out: impl Write,
     ) -> io::Result<()> {
+        if let Format::Nacha { sender } = &self.format {
+            let heading = nacha::Heading {
+                id: file.to_string(),
+                places: [file.number - 1, credits.first().map_or(0, |it| it.reference.row - 1)],
+                made_ms: header.made_ms,
+                day: self.day.as_deref(),
+                purpose: if matches!(header.due, Due::Shares(_)) { "DIVIDEND" } else { "PAYOUT" },
+            };
+            let payments = credits.iter().map(|it| nacha::Payment {
+                reference: it.reference.to_string(),
+                cents: self.cents(it.amount),
+                to: &it.account,
+            });
+            return nacha::Origin { payer: &self.payer, sender }.write(&heading, payments, out);
+        }
         let payer = self.payer.as_iban().map_err(io::Error::other)?;
         let accounts = credits.iter().map(|it| it.account.as_iban().map_err(io::Error::other));
         let accounts = accounts.collect::<io::Result<Vec<_>>>()?;
@@ -163,16 +216,19 @@ impl Instruction {
     }
 
     fn message<'a>(&'a self, payer: &'a BankAccount) -> Message<'a> {
-        let Format::Pain001 { is_third_version, address } = &self.format;
+        let (is_third_version, address) = match &self.format {
+            Format::Pain001 { is_third_version, address } => (*is_third_version, address.as_ref()),
+            Format::Nacha { .. } => (false, None),
+        };
         Message {
-            version: if *is_third_version { Version::Third } else { Version::Ninth },
+            version: if is_third_version { Version::Third } else { Version::Ninth },
             id: String::new(),
             time_ms: 0,
             is_one_batch: false,
             keeps_letters: false,
             day: self.day.as_deref(),
             payer,
-            address: address.as_ref().map(|it| it.each_ref().map(String::as_str)),
+            address: address.map(|it| it.each_ref().map(String::as_str)),
             currency: &self.currency,
             purpose: "",
             decimals: self.decimals,

@@ -22,6 +22,7 @@ mod put_back;
 mod record;
 mod records;
 mod reference;
+mod report;
 mod returns;
 mod verify;
 
@@ -37,6 +38,7 @@ pub use self::put_back::put_back;
 pub use self::record::{Entry, Header, Record};
 pub use self::records::Records;
 pub use self::reference::{FileId, Reference};
+pub use self::report::{BadReport, MAX_REPORT_BYTES, Report};
 pub use self::returns::{Returned, Returns};
 pub use self::verify::verify;
 

@@ -26,14 +26,14 @@ pub(super) fn most_whole_digits(is_sepa: bool, from: &BankAccount, to: &BankAcco
 /// Whether [`in_basic_letters`] keeps `text` what it is. Latin, Greek and Cyrillic are spelled letter by
 /// letter, and so are punctuation and signs of currencies. Other scripts leave out vowels or are read by
 /// language, so only their owner knows the spelling. A picture would become its description.
-pub(super) fn can_spell(text: &str) -> bool {
+pub(crate) fn can_spell(text: &str) -> bool {
     let is_by_letter = |c| matches!(c, '\0'..='\u{52f}' | '\u{1e00}'..='\u{214f}');
     text.nfkc().all(is_by_letter)
         && in_basic_letters(text, usize::MAX).contains(char::is_alphanumeric)
 }
 
 /// `text` in at `most` so many of the characters that SEPA, the Swiss banks and SWIFT all take.
-pub(super) fn in_basic_letters(text: &str, most: usize) -> String {
+pub(crate) fn in_basic_letters(text: &str, most: usize) -> String {
     let latin =
         deunicode::deunicode_with_tofu(text, " ").replace('&', "+").replace(['`', '"'], "'");
     let is_allowed = |c: char| c.is_ascii_alphanumeric() || "/-?:().,'+".contains(c);

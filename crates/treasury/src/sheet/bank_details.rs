@@ -18,6 +18,15 @@ const DETAIL_COLUMNS: [(&str, &[&str]); 4] = [
     ),
 ];
 
+/// Those for accounts in the United States.
+const AMERICAN_COLUMNS: [(&str, &[&str]); 5] = [
+    DETAIL_COLUMNS[0],
+    DETAIL_COLUMNS[1],
+    ("account", &["accountnumber", "accountno", "bankaccount", "bankaccountnumber"]),
+    ("routing", &["routingnumber", "routingno", "aba", "abanumber", "abaroutingnumber"]),
+    ("type", &["accounttype"]),
+];
+
 fn columns(headings: [Option<&str>; 4]) -> [Column<'_>; 4] {
     std::array::from_fn(|at| {
         let (name, also) = DETAIL_COLUMNS[at];
@@ -55,18 +64,35 @@ pub(crate) fn each_account(
     format: &Format,
     mut visit: impl FnMut(usize, String, Account),
 ) -> Result<(), SheetErrors> {
-    let has_account =
-        |it: &Record<'_>| it.cell(2).is_ok_and(|number| format.account("-", number, "").is_ok());
-    records::read(source, &columns(headings), has_account, |record| {
+    let is_american = matches!(format, Format::Nacha { .. });
+    let account = |record: &Record<'_>, name: &str| {
+        let bank = match record.cell(3)? {
+            routing if is_american => &format!("{routing} {}", record.cell(4)?),
+            bic => bic,
+        };
+        format.account(name, record.cell(2)?, bank).map_err(Mistake::BankAccount)
+    };
+    let has_account = |it: &Record<'_>| match is_american {
+        true => account(it, "-").is_ok(),
+        false => it.cell(2).is_ok_and(|number| format.account("-", number, "").is_ok()),
+    };
+    let take = |record: Record<'_>| {
         if record.row.is_decoration() || record.cell(2)?.is_empty() {
             return Ok(());
         } else if record.cell(0)?.is_empty() {
             return Err(Mistake::Empty("member"));
         }
-        let account = format.account(&record.text(1)?, record.cell(2)?, record.cell(3)?);
-        visit(record.line(), id::read(record.cell(0)?)?, account.map_err(Mistake::BankAccount)?);
+        visit(record.line(), id::read(record.cell(0)?)?, account(&record, &record.text(1)?)?);
         Ok(())
-    })
+    };
+    if !is_american {
+        return records::read(source, &columns(headings), has_account, take);
+    }
+    let columns = std::array::from_fn::<_, 5, _>(|at| {
+        let ((name, also), chosen) = (AMERICAN_COLUMNS[at], headings.get(at).copied().flatten());
+        Column { name, also, chosen, is_optional: false }
+    });
+    records::read(source, &columns, has_account, take)
 }
 
 /// Fails if a row has an account but no id that can be read, since it may be anyone's.

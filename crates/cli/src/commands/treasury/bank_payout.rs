@@ -33,7 +33,7 @@ pub(super) struct Novelties {
     /// How many of the bank accounts are of members who had none in an earlier payout, by your own records
     #[arg(long, value_name = "N", default_value_t = 0)]
     new: u64,
-    /// How many have another name, IBAN or BIC than their member's last
+    /// How many have another name, account or bank than their member's last
     #[arg(long, value_name = "N", default_value_t = 0)]
     changed: u64,
 }
@@ -42,8 +42,8 @@ pub(super) struct Novelties {
 #[command(next_help_heading = "Paying by bank")]
 pub(super) struct BankArgs {
     /// Pay the members in this file by bank, and the rest in coins. It is CSV or .xlsx with the columns member,
-    /// name, iban and optionally bic, and stays on this machine
-    #[arg(long, value_name = "DETAILS", requires_all = ["bank_rows", "payer", "iban"])]
+    /// name, iban and optionally bic, or with --routing member, name, account, routing and type. It stays on this machine
+    #[arg(long, value_name = "DETAILS", requires_all = ["bank_rows", "payer", "payers_bank"])]
     bank: Option<PathBuf>,
     /// How many of its rows have an account, by your own records
     #[arg(long, value_name = "N", requires = "bank")]
@@ -52,14 +52,24 @@ pub(super) struct BankArgs {
     #[arg(long, value_name = "NAME", requires = "bank")]
     payer: Option<String>,
     /// The cooperative's account, from which the bank pays
-    #[arg(long, requires = "bank")]
+    #[arg(long, requires = "bank", group = "payers_bank")]
     iban: Option<String>,
     /// The code of its bank
-    #[arg(long, requires = "bank")]
+    #[arg(long, requires = "iban")]
     bic: Option<String>,
+    /// In the United States, in place of --iban: its bank's routing number. The files are then NACHA's
+    #[arg(long, value_name = "NUMBER", requires_all = ["bank", "company_id"], group = "payers_bank")]
+    #[arg(conflicts_with_all = ["bic", "version_3", "street"])]
+    routing: Option<String>,
+    /// The ten characters by which that bank knows the cooperative
+    #[arg(long, value_name = "ID", requires = "routing", conflicts_with = "iban")]
+    company_id: Option<String>,
+    /// The immediate origin that the bank wants in a file's header [default: the company id]
+    #[arg(long, value_name = "ID", requires = "routing", conflicts_with = "iban")]
+    origin: Option<String>,
     #[command(flatten)]
     novelties: Novelties,
-    /// What a coin is worth one unit of [default: that of cash-outs, or EUR for an --iban in the euro area]
+    /// What a coin is worth one unit of [default: that of cash-outs, or EUR for an --iban in the euro area, or USD]
     #[arg(long, value_name = "CODE", requires = "bank")]
     currency: Option<String>,
     /// The day on which the bank should pay, such as 2027-05-31 [default: that of the proposal]
@@ -92,11 +102,11 @@ pub(super) struct BankArgs {
     /// The heading of the column of account holders, if it is not "name"
     #[arg(long, value_name = "HEADING", requires = "bank")]
     name_column: Option<String>,
-    /// The heading of the column of accounts, if it is not "iban"
-    #[arg(long, value_name = "HEADING", requires = "bank")]
+    /// The heading of the column of accounts, if it is not "iban", or with --routing "account"
+    #[arg(long, value_name = "HEADING", requires = "bank", visible_alias = "account-column")]
     iban_column: Option<String>,
-    /// The heading of the column of banks, if it is not "bic"
-    #[arg(long, value_name = "HEADING", requires = "bank")]
+    /// The heading of the column of banks, if it is not "bic", or with --routing "routing"
+    #[arg(long, value_name = "HEADING", requires = "bank", visible_alias = "routing-column")]
     bic_column: Option<String>,
     /// The details' worksheet, if several have the columns
     #[arg(long, value_name = "NAME", requires = "bank")]
@@ -148,15 +158,10 @@ impl BankArgs {
             has_pots,
             "nothing was sent: a treasury pays by bank only once the chain has moved to rules 6"
         );
-        let text = |option: &Option<String>| option.clone().unwrap_or_default();
-        let address = [&self.street, &self.postcode, &self.town, &self.country].map(text);
-        let address = self.street.is_some().then_some(address);
-        let format = Format::Pain001 { is_third_version: self.version_3, address };
-        let payer = format.account(&text(&self.payer), &text(&self.iban), &text(&self.bic));
-        let payer = payer.context("nothing was sent, because of --payer, --iban or --bic")?;
+        let (format, payer) = self.format_and_payer()?;
+        let usual = if self.routing.is_some() { Some("USD") } else { bank::usual_currency(&payer) };
         let offered = books.reader.cash_out_terms().await?.map(|it| it.currency);
-        let currency =
-            self.currency.clone().or(offered).or(bank::usual_currency(&payer).map(String::from));
+        let currency = self.currency.clone().or(offered).or(usual.map(String::from));
         let currency = currency
             .context("nothing was sent: say what a coin is worth one of, as with --currency CHF")?;
         let instruction = Instruction {
@@ -178,6 +183,20 @@ impl BankArgs {
             "nothing was sent: no currency in use has the code {currency:?}. Give one such as EUR"
         );
         Ok(instruction)
+    }
+
+    fn format_and_payer(&self) -> anyhow::Result<(Format, Account)> {
+        let text = |option: &Option<String>| option.clone().unwrap_or_default();
+        if self.routing.is_some() {
+            let [name, number, bank] = [&self.payer, &self.company_id, &self.routing].map(text);
+            let sender = self.origin.clone().unwrap_or_else(|| number.clone());
+            return Ok((Format::Nacha { sender }, Account { name, number, bank }));
+        }
+        let address = [&self.street, &self.postcode, &self.town, &self.country].map(text);
+        let address = self.street.is_some().then_some(address);
+        let format = Format::Pain001 { is_third_version: self.version_3, address };
+        let payer = format.account(&text(&self.payer), &text(&self.iban), &text(&self.bic));
+        Ok((format, payer.context("nothing was sent, because of --payer, --iban or --bic")?))
     }
 
     fn details(&self, path: &Path, format: &Format) -> anyhow::Result<Details> {

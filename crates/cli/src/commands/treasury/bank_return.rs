@@ -1,9 +1,11 @@
 //! `bank return --of`: rows of a payout that the bank did not pay.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::bank::{Returned, Returns, Rows};
+use marrowgate_treasury::bank::{BankError, MAX_REPORT_BYTES, Report, Returned, Returns, Rows};
 use marrowgate_treasury::sheet::returns;
 use marrowgate_treasury::{SharedIds, check_new_name};
 
@@ -16,12 +18,15 @@ use super::stream::{Cell, Stream};
 use super::table_file::{self, SkipRows};
 use crate::Global;
 
+/// How many references a note names.
+const MOST_NAMED: usize = 10;
+
 #[derive(clap::Args)]
 pub(super) struct Return {
     #[command(flatten)]
     pub(super) send: SendArgs,
     /// The end-to-end references, as the bank's statement gives them
-    #[arg(value_name = "REFERENCE", required_unless_present_any = ["references", "rejected"])]
+    #[arg(value_name = "REFERENCE", required_unless_present_any = ["references", "rejected", "report"])]
     pub(super) given: Vec<String>,
     /// A name for this credit, such as that of the statement. No name is ever paid twice
     #[arg(long, value_name = "NAME")]
@@ -34,6 +39,9 @@ pub(super) struct Return {
     /// A CSV or .xlsx file with a column `reference`, of returned payments only
     #[arg(long, value_name = "FILE", requires = "of")]
     references: Option<PathBuf>,
+    /// The bank's own report: a NACHA return file, a pain.002, a camt.054 or a camt.053
+    #[arg(long, value_name = "FILE", requires = "of")]
+    report: Option<PathBuf>,
     /// A file that the bank has rejected whole, by its name or its message id. Repeat it for each
     #[arg(long, value_name = "FILE", requires = "of")]
     rejected: Vec<String>,
@@ -73,6 +81,30 @@ impl Return {
     }
 }
 
+/// What the bank's report at `path` returns of the payout `of`. It says what else the report has.
+async fn reported(books: &Books, path: &Path, of: &str) -> anyhow::Result<Vec<Returned>> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|it| it.take(MAX_REPORT_BYTES as u64 + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    let refusal = || format!("nothing was sent, because of {}", path.display());
+    let mut report = Report::read(&bytes, books.params.decimals).with_context(refusal)?;
+    let bank = books.reader.payment(of).await?.and_then(|it| it.order.kind.bank());
+    let bank =
+        bank.ok_or_else(|| BankError::NoSuchPayout(of.into())).context("nothing was sent")?;
+    let others = report.narrow(bank.seal).with_context(refusal)?;
+    let note = |all: &[String], words: &str| {
+        let first = &all[..all.len().min(MOST_NAMED)];
+        all.first().inspect(|_| eprintln!("note: {words} ({} in all): {first:?}", all.len()));
+    };
+    note(&others, "these returns are of other payouts or payments, and are left out");
+    note(
+        &report.changes,
+        "these were paid, but the bank asks you to correct their accounts' details",
+    );
+    Ok(report.returned)
+}
+
 /// Credits what has come back of the payout `of`, or pays it by bank again.
 pub(super) async fn run(args: &Return, of: &str, global: &Global) -> anyhow::Result<()> {
     let Return { send, id, title, bank, .. } = args;
@@ -84,8 +116,11 @@ pub(super) async fn run(args: &Return, of: &str, global: &Global) -> anyhow::Res
     if fund.payment(of).await?.is_none() {
         bank_payout::require_none_lost(&books, None, global).await?;
     }
-    let returns =
-        Returns::find(fund, &records, of, &args.returned()?).await.context("nothing was sent")?;
+    let mut returned = args.returned()?;
+    if let Some(path) = &args.report {
+        returned.extend(reported(&books, path, of).await?);
+    }
+    let returns = Returns::find(fund, &records, of, &returned).await.context("nothing was sent")?;
     let count = returns.entries().count();
     let stated = args.rows.unwrap_or(count);
     ensure!(

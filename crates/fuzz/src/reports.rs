@@ -1,0 +1,39 @@
+//! A bank's reports of the payments that it has not made.
+
+use marrowgate_treasury::bank::{Report, Returned};
+
+pub(crate) fn reports() -> Vec<Vec<u8>> {
+    let nacha = [
+        "101 091000019",
+        "5220CO-OP",
+        &format!("621021000021{:17}0000001250PTCWHFG00000012", "123456"),
+        "799R03",
+        &format!("631021000021{:17}0000000000PTCWHFG00000013", "654321"),
+        "798C01",
+        "8220",
+        "9000001000001000000040004200004000000000000000000001250",
+    ];
+    let status = "<Document><CstmrPmtStsRpt><OrgnlGrpInfAndSts><OrgnlMsgId>PTCWHFG-001</OrgnlMsgId>\
+        <GrpSts>PART</GrpSts></OrgnlGrpInfAndSts><OrgnlPmtInfAndSts><TxInfAndSts><OrgnlEndToEndId>\
+        PTCWHFG00000012</OrgnlEndToEndId><TxSts>RJCT</TxSts><OrgnlTxRef><Amt><InstdAmt>12.50</InstdAmt>\
+        </Amt></OrgnlTxRef></TxInfAndSts></OrgnlPmtInfAndSts></CstmrPmtStsRpt></Document>";
+    let entries = "<Document><BkToCstmrDbtCdtNtfctn><Ntfctn><Ntry><Amt>12.5</Amt><CdtDbtInd>CRDT</CdtDbtInd>\
+        <Sts><Cd>BOOK</Cd></Sts><NtryDtls><TxDtls><Refs><EndToEndId>PTCWHFG00000012</EndToEndId></Refs>\
+        <RtrInf/></TxDtls></NtryDtls></Ntry></Ntfctn></BkToCstmrDbtCdtNtfctn></Document>";
+    [&nacha.join("\r\n"), status, entries].map(Vec::from).into()
+}
+
+/// No payment is made up, and every refusal can be printed.
+pub(crate) fn check(bytes: &[u8]) -> bool {
+    let read = Report::read(bytes, 6).inspect_err(|error| assert_ne!(error.to_string(), ""));
+    let Ok(mut report) = read else { return false };
+    assert!(report.returned.len() <= bytes.len() / 8, "{report:?}");
+    // Only these can spell a letter in another way.
+    let is_plain = bytes.is_ascii() && !bytes.iter().any(|it| b"&!?".contains(it));
+    if report.narrow([7; 32]).is_ok() && is_plain {
+        for Returned::Row { reference: name, .. } | Returned::File(name) in &report.returned {
+            assert!(bytes.windows(name.len()).any(|it| it == name.as_bytes()), "{name}");
+        }
+    }
+    true
+}
