@@ -73,6 +73,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [lists](lists.md) | How is each member paid an amount of their own? |
 | [elections](elections.md) | How did ballots gain seats, quorums and one vote for each member? |
 | [secret-ballots](secret-ballots.md) | How can votes be counted that nobody can read, and what does that cost? |
+| [bank-reports](bank-reports.md) | How are NACHA files written, and when does a bank's report mean that a payment came back? |
+| [named-record-dates](named-record-dates.md) | How do a dividend and a ballot go by the register of an earlier day? |
 | [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
 | [checking-the-banks-file](checking-the-banks-file.md) | What must be confirmed, spelled and written before the next bank run closes? |

@@ -40,6 +40,8 @@ marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = false);
 const BALLOTS_PER_PAGE: usize = 100;
 /// Room for the longest question and its basis.
 const MAX_INPUT_BYTES: usize = 3_450;
+/// Room for that and the name of a record date.
+const MAX_DATED_BYTES: usize = MAX_INPUT_BYTES + 72;
 /// An id, a choice and the votes that it replaces. Anyone may send a vote, so it must be short to decode.
 const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 4 + 8 * MAX_REPLACED;
 const MAX_MARKS_BYTES: usize = MAX_VOTE_BYTES + 3 + 2 * MAX_SEATS as usize;
@@ -158,23 +160,35 @@ mod methods {
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: BallotAction) -> Decision<Ballot> {
-        decide(action, None, None)
+        decide(action, None, None, None)
     }
 
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn propose_on(action: BallotAction, basis: Basis) -> Decision<Ballot> {
-        decide(action, Some(basis), None)
+        decide(action, Some(basis), None, None)
+    }
+
+    /// Proposes a ballot whose roll is that of the record date with this name, without approving it.
+    #[call(guard = officers_or_staff, max_input = MAX_DATED_BYTES)]
+    fn propose_dated_on(action: BallotAction, record: String, basis: Basis) -> Decision<Ballot> {
+        decide(action, Some(basis), None, Some(Record::named(REGISTER, &record)))
+    }
+
+    /// Keeps the present register, which must have this `revision`, for the record date that it names next.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn keep_register(revision: u64) {
+        Record::keep_for_naming(REGISTER, revision);
     }
 
     /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Ballot> {
-        decide(APPROVALS.action(proposal, None), None, None)
+        decide(APPROVALS.action(proposal, None), None, None, None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Ballot> {
-        decide(APPROVALS.action(proposal, Some(basis)), Some(basis), Some(true))
+        decide(APPROVALS.action(proposal, Some(basis)), Some(basis), Some(true), None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -499,7 +513,12 @@ fn take_vote(ballot: &String, marks: Vec<u16>, replaces: Replaces) {
     votes::record(&poll.roll(ballot), marks, replaces);
 }
 
-fn decide(action: BallotAction, basis: Option<Basis>, stands: Option<bool>) -> Decision<Ballot> {
+fn decide(
+    action: BallotAction,
+    basis: Option<Basis>,
+    stands: Option<bool>,
+    named: Option<Record>,
+) -> Decision<Ballot> {
     let done = match &action {
         BallotAction::Open { id, question } => {
             check_opening(id, question, &BallotRules::PLAIN, None)
@@ -529,11 +548,21 @@ fn decide(action: BallotAction, basis: Option<Basis>, stands: Option<bool>) -> D
         }
     };
     match done {
-        Some(ballot) => Decision::AlreadyDone(ballot),
-        None => APPROVALS.decide(action, basis, stands, |action, mandate| {
-            TAKEN.insert(&mandate.proposal, &());
-            take(action, mandate.record.register)
-        }),
+        Some(ballot) => {
+            named
+                .into_iter()
+                .for_each(|it| it.require_like(Poll::of(&ballot.id).roll(&ballot.id).register));
+            Decision::AlreadyDone(ballot)
+        }
+        None => APPROVALS.approving(named.is_none()).going_by(named).decide(
+            action,
+            basis,
+            stands,
+            |action, mandate| {
+                TAKEN.insert(&mandate.proposal, &());
+                take(action, mandate.record.register)
+            },
+        ),
     }
 }
 

@@ -29,6 +29,8 @@ marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
 /// Room for the longest order, its title and its basis.
 const MAX_INPUT_BYTES: usize = 560;
+/// Room for that and the name of a record date.
+const MAX_DATED_BYTES: usize = MAX_INPUT_BYTES + 72;
 /// Room for that, a chunk of a list and its proof.
 const MAX_CHUNK_BYTES: usize = 9_728;
 /// Each line of a statement opens a kept snapshot, and a call may open 16.
@@ -51,9 +53,10 @@ const DIVIDENDS: Map<u32, String> = Map::new(b'd');
 const DIVIDEND_COUNT: Value<u32> = Value::new(b'n');
 
 /// What a call does about an order.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 enum Step {
-    ProposeOnly,
+    /// Proposes it, by a named record date if one is given.
+    ProposeOnly(Option<Record>),
     /// Proposes it unless it is pending, and approves it.
     Propose,
     /// Approves its pending proposal.
@@ -98,7 +101,24 @@ mod methods {
     /// an officer who can pay alone fixes the record date with this first.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose_only_on(order: Order, title: Option<String>, basis: Basis) -> Decision<Payment> {
-        decide(order, title, Some(basis), Step::ProposeOnly)
+        decide(order, title, Some(basis), Step::ProposeOnly(None))
+    }
+
+    /// Proposes a dividend or a grant that goes by the record date with this name, without approving it.
+    #[call(guard = officers_or_staff, max_input = MAX_DATED_BYTES)]
+    fn propose_dated_on(
+        order: Order,
+        title: Option<String>,
+        record: String,
+        basis: Basis,
+    ) -> Decision<Payment> {
+        decide(order, title, Some(basis), Step::ProposeOnly(Some(Record::named(REGISTER, &record))))
+    }
+
+    /// Keeps the present register, which must have this `revision`, for the record date that it names next.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn keep_register(revision: u64) {
+        Record::keep_for_naming(REGISTER, revision);
     }
 
     /// Only for calls that waited at the move to rules 4.
@@ -205,7 +225,9 @@ mod methods {
         if let Some(Err(why)) = title.as_deref().map(check_title) {
             fail!("a title {why}");
         }
+        let named = if let Step::ProposeOnly(named) = step { named } else { None };
         if let Some(payment) = PAYMENTS.get(&order.id).filter(|paid| paid.order == order) {
+            named.into_iter().for_each(|it| it.require_like(rows::register_of(&payment)));
             return Decision::AlreadyDone(payment);
         }
         let current = basis.filter(|basis| basis.is_current());
@@ -214,14 +236,14 @@ mod methods {
         let is_old_payout = current.is_none() && order.kind.pays_members();
         let revision = is_old_payout.then(|| REGISTER.settled().revision);
         let (key, action) = (hash_of(&order), FundAction { order, revision });
-        let stands = current.map(|_| step == Step::Join || APPROVALS.is_pending(&action));
+        let stands = current.map(|_| matches!(step, Step::Join) || APPROVALS.is_pending(&action));
         if stands == Some(false) {
             match title {
                 Some(title) => TITLES.insert(&key, &title),
                 None => TITLES.remove(&key),
             }
         }
-        APPROVALS.approving(step != Step::ProposeOnly).decide(
+        APPROVALS.approving(!matches!(step, Step::ProposeOnly(_))).going_by(named).decide(
             action,
             basis,
             stands,
@@ -405,6 +427,22 @@ mod methods {
         check_terms(&order);
         let register = fixed_record(&order).map_or(REGISTER, |record| record.register);
         Rows::to_pay(&order, register).page(from, limit)
+    }
+
+    /// What a dividend or a grant would pay each member by the named record date that has this `revision`.
+    /// The rows have the addresses of that date, unless it `follows` members to their present ones.
+    #[view]
+    fn rows_by_record(
+        order: Order,
+        from: Option<Address>,
+        limit: Option<u32>,
+        revision: u64,
+        follows: bool,
+    ) -> Page<Row> {
+        let record =
+            Record::of_revision(REGISTER, revision).or_fail("no record date has this revision");
+        let rows = Rows::to_pay(&order, record.register);
+        if follows { rows } else { rows.without_detours() }.page(from, limit)
     }
 
     #[view]

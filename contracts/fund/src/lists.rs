@@ -40,7 +40,11 @@ pub(crate) fn begin(order: Order) {
     }
     // Returned rows have the addresses of their payout.
     let origin = order.kind.origin().map(|it| bank::require_sealed(&it.seal));
-    let record = Record::present(origin.as_ref().map_or(REGISTER, rows::register_of));
+    let mut record = Record::present(origin.as_ref().map_or(REGISTER, rows::register_of));
+    // A dividend that the bank pays a part of may go by a named record date.
+    if order.kind.terms().is_some() && list.revision != REGISTER.summary().revision {
+        record = Record::of_revision(REGISTER, list.revision).unwrap_or(record);
+    }
     require!(
         record.register.settled().revision == list.revision,
         "the register has changed since this list was read: run the command again"

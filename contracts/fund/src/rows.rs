@@ -61,6 +61,11 @@ impl<'a> Rows<'a> {
         Self { order, register, total_shares, detours, in_coins }
     }
 
+    /// The same rows, with the addresses of their record date.
+    pub(crate) fn without_detours(self) -> Self {
+        Self { detours: Detours::None, ..self }
+    }
+
     /// The bank's rows in a page, each with its address on the record date.
     pub(crate) fn page_by_bank(self, from: Option<Address>) -> Page<Row> {
         let mut page = Self { detours: Detours::BankOnly, ..self }.page(from, None);

@@ -18,8 +18,8 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Basis, CashOutTerms, Change, Chunk, Decision, Digest, Excerpt, Fate, Former, Identity, Import,
     LoadedChunk, MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers,
-    Page, Piece, Post, Proposal, ProposalId, Recovery, RegisterAction, ShareTransfer, Stated,
-    Summary, Who, proposal_id,
+    Page, Piece, Post, Proposal, ProposalId, RecordDate, Recovery, RegisterAction, ShareTransfer,
+    Stated, Summary, Who, check_new_name, proposal_id,
 };
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::layout::{
@@ -27,6 +27,7 @@ use treasury_core::layout::{
     TERM_MS, TOTALS, Term,
 };
 use treasury_core::panels::{self, PANELS};
+use treasury_core::record_dates::{NAMED, NAMED_TIMES, Record, require_revision};
 use treasury_core::{Added, page};
 
 use crate::members::{Edit, NOT_BY_SHEET};
@@ -109,6 +110,27 @@ mod methods {
         }
         note_taken(&APPROVALS.bypass(&action, basis));
         Decision::Done(daily::enter(action, context().caller))
+    }
+
+    /// Names the present as a record date, once the fund and the ballots have kept this `revision`. A name that
+    /// is taken keeps its date.
+    #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
+    fn name_record_date(id: String, revision: u64) {
+        if let Err(why) = check_new_name(&id) {
+            fail!("the id {why}");
+        }
+        if !NAMED.contains(&id) {
+            require_revision(REGISTER, revision);
+            let date = Record::present(REGISTER).date();
+            NAMED.insert(&id, &date);
+            NAMED_TIMES.insert(&revision, &date.time_ms);
+        }
+    }
+
+    /// A page of the record dates that have a name, from the name `first` on.
+    #[view]
+    fn record_dates(first: String) -> Vec<(String, RecordDate)> {
+        page(NAMED.iter_from(&first).take(PIECES_PER_PAGE))
     }
 
     /// Stores a piece of a batch under its hash, until the batch is made.

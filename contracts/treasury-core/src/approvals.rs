@@ -249,18 +249,25 @@ pub struct Approvals<A> {
     kept_by: KeptBy,
     proposals: Proposals<A>,
     is_approving: bool,
+    named: Option<Record>,
 }
 
 impl<A: Action> Approvals<A> {
     /// The `proposals` of the officers of `register`.
     pub const fn new(proposals: Proposals<A>, register: Register, kept_by: KeptBy) -> Self {
-        Self { register, kept_by, proposals, is_approving: true }
+        Self { register, kept_by, proposals, is_approving: true, named: None }
     }
 
     /// The same, for a call in which an officer approves what they propose only if it `is_approving`.
     #[must_use]
     pub fn approving(self, is_approving: bool) -> Self {
         Self { is_approving, ..self }
+    }
+
+    /// The same, for a call whose proposal must go by a `named` record date, if one is given.
+    #[must_use]
+    pub fn going_by(self, named: Option<Record>) -> Self {
+        Self { named, ..self }
     }
 
     /// What an approval that is signed now should name.
@@ -295,7 +302,11 @@ impl<A: Action> Approvals<A> {
         });
         let needs_record = action.has_record_date() && basis.is_current();
         let fixed = (needs_record && was_known).then(|| record_dates::of(&id)).flatten();
-        let record = fixed.unwrap_or_else(|| Record::present(self.register));
+        let record = fixed.or(self.named).unwrap_or_else(|| Record::present(self.register));
+        if let Some(named) = self.named {
+            require!(needs_record, "this cannot go by a record date");
+            named.require_like(record.register);
+        }
         let is_officer = present.term.officers.addresses.contains(&context.caller);
         if needs_record {
             require!(

@@ -6,6 +6,9 @@
 //!
 //! It is kept as a snapshot, which costs the same for any number of members. A change of officers ends
 //! every id and leaves no write, so each new record date frees a few of those.
+//!
+//! A record date can also be kept ahead of any proposal, under a name. A contract opens only its own snapshots, so
+//! the fund and the ballots each keep the present revision first, and the register then names it.
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{ProposalId, RecordDate};
@@ -18,6 +21,12 @@ const TIMES: Map<ProposalId, u64> = Map::new(b'3');
 /// The revision of the record date that each revoked proposal had.
 #[collection]
 const REVISIONS: Map<ProposalId, u64> = Map::new(b'6');
+/// In the register: the record dates that have a name.
+#[collection]
+pub const NAMED: Map<String, RecordDate> = Map::new(b'!');
+/// In the register: the time of the latest of those that has each revision.
+#[collection]
+pub const NAMED_TIMES: Map<u64, u64> = Map::new(b'/');
 /// How many older record dates a new one looks at.
 const SWEPT: usize = 3;
 
@@ -47,6 +56,30 @@ impl Record {
         self.register.0.keep(&(0u8, *key));
     }
 
+    /// Keeps `register` for the record date that is about to be named. Fails the call unless it has this `revision`.
+    pub fn keep_for_naming(register: Register, revision: u64) {
+        require_revision(register, revision);
+        Self::present(register).keep(&key_of_revision(revision));
+    }
+
+    /// The one that has this name in `register`.
+    pub fn named(register: Register, id: &String) -> Self {
+        let date = NAMED.at(register.0).get(id).or_fail("no record date has this name");
+        Self::kept(&key_of_revision(date.revision), date.time_ms)
+    }
+
+    /// The one with this `revision`, if `register` has named one.
+    pub fn of_revision(register: Register, revision: u64) -> Option<Self> {
+        let time_ms = NAMED_TIMES.at(register.0).get(&revision)?;
+        Some(Self::kept(&key_of_revision(revision), time_ms))
+    }
+
+    /// Fails the call unless `other`, which something has gone by before, has the same members.
+    pub fn require_like(self, other: Register) {
+        let is_same = self.register.summary().revision == other.summary().revision;
+        require!(is_same, "this id has another record date: use a new id");
+    }
+
     /// Frees what was kept under a hash.
     pub fn forget(key: &[u8; 32]) {
         Snapshot::forget(&(0u8, *key));
@@ -58,6 +91,16 @@ impl Record {
         let (members, total_shares) = (summary.members, summary.total_shares);
         RecordDate { time_ms, revision: summary.revision, members, total_shares }
     }
+}
+
+fn key_of_revision(revision: u64) -> [u8; 32] {
+    hash(&revision.to_le_bytes())
+}
+
+/// Fails the call unless `register` is whole, and still has this `revision`.
+pub fn require_revision(register: Register, revision: u64) {
+    let is_same = register.settled().revision == revision;
+    require!(is_same, "the register has changed since this was signed: run the command again");
 }
 
 pub(crate) fn of(proposal: &ProposalId) -> Option<Record> {

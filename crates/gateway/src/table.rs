@@ -239,7 +239,9 @@ pub(crate) const FUND: Methods = Methods {
         "fate", "init", "is_cancelled", "load_list", "note_returns", "order_of", "particulars",
         "payees", "payment", "payment_of", "payments", "pots", "proposals", "propose", "propose_on",
         "propose_only_on", "propose_titled_on", "prospect", "returns", "revoke", "revoke_all",
-        "rows", "rows_to_pay", "set_aside", "settle_bank_run", "title", "uploaded", "uploads",
+        "rows", "rows_to_pay",
+        "keep_register", "propose_dated_on", "rows_by_record",
+        "set_aside", "settle_bank_run", "title", "uploaded", "uploads",
     ],
 };
 
@@ -255,7 +257,7 @@ pub(crate) const REGISTER: Methods = Methods {
         "proposals", "propose", "propose_on", "publish", "published", "recovery", "rehearse",
         "revoke", "revoke_all", "share_transfer", "staff", "stated", "summary",
         "take_over_from_rules_3", "times_taken_before", "totals_at", "upload", "void_earlier",
-        "was_replaced", "was_taken",
+        "was_replaced", "was_taken", "name_record_date", "record_dates",
     ],
 };
 
@@ -290,7 +292,7 @@ pub(crate) const BALLOTS: Methods = Methods {
     denied: &[
         "approve", "approve_on", "basis", "cast", "cast_votes", "corrections", "fate", "load_slate",
         "proposals", "propose", "propose_on", "record_date", "recover", "revoke", "revoke_all",
-        "roll_at", "tally",
+        "roll_at", "tally", "keep_register", "propose_dated_on",
     ],
 };
 

@@ -199,6 +199,29 @@ impl Treasury {
         call(self.fund, "propose_only", &(order, title), units::PROPOSAL)
     }
 
+    /// The calls that keep the register, which has this `revision`, as the record date `id`. Each must end
+    /// before the next is sent.
+    pub fn keep_record_date(&self, id: &str, revision: u64) -> [Call; 3] {
+        let keep = |contract| call(contract, "keep_register", &revision, units::SHORT);
+        let name = call(self.register, "name_record_date", &(id, revision), units::SHORT);
+        [keep(self.fund), keep(self.ballots), name]
+    }
+
+    /// Proposes an order that goes by the record date named `record`, without approving it. It needs a basis too.
+    pub fn propose_dated(&self, order: &Order, title: Option<&str>, record: &str) -> Call {
+        call(self.fund, "propose_dated", &(order, title, record), units::PROPOSAL)
+    }
+
+    /// The same for the opening of a ballot.
+    pub fn propose_dated_ballot(&self, action: &BallotAction, record: &str) -> Call {
+        call(
+            self.ballots,
+            "propose_dated",
+            &(action, record),
+            self.propose_to_ballots(action).max_units,
+        )
+    }
+
     /// Approves a dividend, in which the members share `amount`.
     pub fn dividend(&self, id: &str, amount: Amount, members: u64) -> Call {
         self.pay(&Order { id: id.into(), kind: PaymentKind::Dividend, amount }, members)

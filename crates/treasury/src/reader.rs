@@ -30,6 +30,8 @@ type Result<T> = std::result::Result<T, Error>;
 pub struct Reader {
     client: Client,
     treasury: Treasury,
+    /// The revision of the named record date by which it works out rows that are yet to be paid.
+    record: Option<u64>,
 }
 
 /// Everything that waits for more approvals.
@@ -44,7 +46,34 @@ pub struct Proposals {
 impl Reader {
     /// A reader of a treasury whose contracts are known.
     pub fn new(client: &Client, treasury: Treasury) -> Self {
-        Self { client: client.clone(), treasury }
+        Self { client: client.clone(), treasury, record: None }
+    }
+
+    /// The same reader, but that works out the rows of a dividend or a grant by a named record date.
+    #[must_use]
+    pub fn by_record_date(&self, date: RecordDate) -> Self {
+        Self { record: Some(date.revision), ..self.clone() }
+    }
+
+    /// The record date that has this name.
+    pub async fn named_record_date(&self, id: &str) -> Result<Option<RecordDate>> {
+        let page: Vec<(String, _)> =
+            view(&self.client, self.treasury.register, "record_dates", &id).await?;
+        Ok(page.into_iter().next().filter(|it| it.0 == id).map(|it| it.1))
+    }
+
+    /// All that have a name. A treasury from before rules 6 has none.
+    pub async fn named_record_dates(&self) -> Result<Vec<(String, RecordDate)>> {
+        let mut all = Vec::<(String, _)>::new();
+        loop {
+            // Each page but the first begins with the last of the one before.
+            let (first, known) = (all.pop().map(|it| it.0).unwrap_or_default(), all.len());
+            let page = view(&self.client, self.treasury.register, "record_dates", &first).await;
+            all.extend(default_if_old::<Vec<_>>(page)?);
+            if all.len() <= known + 1 {
+                return Ok(all);
+            }
+        }
     }
 
     /// Finds the register and the ballots of the treasury whose money is at `fund`.
@@ -329,7 +358,13 @@ impl Reader {
         from: Option<Address>,
         most: u32,
     ) -> Result<Page<Row>> {
-        view(&self.client, self.treasury.fund, "rows_to_pay", &(order, from, Some(most))).await
+        let (fund, input) = (self.treasury.fund, (order, from, Some(most)));
+        match self.record {
+            Some(revision) => {
+                view(&self.client, fund, "rows_by_record", &(input, revision, true)).await
+            }
+            None => view(&self.client, fund, "rows_to_pay", &input).await,
+        }
     }
 
     /// Hands over the rows of a dividend or a list in the order of the addresses, and keeps none. They

@@ -11,6 +11,7 @@ mod elections;
 mod gateway;
 mod lists;
 mod motions;
+mod record_dates;
 mod reruns;
 mod safety;
 mod secret;

@@ -1,7 +1,5 @@
 //! Makes the record of a dividend, a list or returns, or finds the one that the same request made before.
 
-use std::collections::HashMap;
-
 use marrowgate_treasury_types::MAX_PAGE;
 use marrowgate_types::{Address, Amount, Hash, encode};
 
@@ -20,6 +18,8 @@ use crate::{
 pub enum Rows<'a> {
     /// Their shares of an amount.
     Dividend(Amount, Terms),
+    /// The same by the named record date that has this revision.
+    DatedDividend(Amount, Terms, u64),
     /// What a list gives them.
     List(&'a Listed),
     /// What the bank has returned.
@@ -39,6 +39,7 @@ impl Request<'_> {
     fn digest(&self) -> Digest {
         let rows = match self.rows {
             Rows::Dividend(amount, terms) => encode(&(0u8, amount, terms)),
+            Rows::DatedDividend(amount, terms, revision) => encode(&(3u8, amount, terms, revision)),
             Rows::List(listed) => encode(&(1u8, listed.digest())),
             Rows::Returns(returns) => encode(&(2u8, Vec::from_iter(returns.references()))),
         };
@@ -87,6 +88,7 @@ impl Request<'_> {
         let (check, present) = (self.instruction.checker()?, holders.list().revision);
         let (amount, due, revision) = match self.rows {
             Rows::Dividend(amount, terms) => (amount, Due::Shares(terms), present),
+            Rows::DatedDividend(amount, terms, revision) => (amount, Due::Shares(terms), revision),
             Rows::List(listed) => (listed.total(), Due::Listed, present),
             Rows::Returns(it) => (it.total(), Due::Returned(it.origin), it.revision),
         };
@@ -115,7 +117,7 @@ impl Request<'_> {
         };
         match (self.rows, list) {
             (Rows::Dividend(amount, terms), _) => {
-                each_share(fund, (amount, terms), present, add_by_address).await?;
+                each_share(fund, (amount, terms), (present, false), add_by_address).await?;
             }
             (Rows::List(_), list) => {
                 let list =
@@ -135,34 +137,49 @@ impl Request<'_> {
                 }
             }
             // These rows have the addresses of an earlier day, so they meet the details by number.
+            (Rows::DatedDividend(amount, terms, revision), _) => {
+                let position_of = by_number(fund, holders).await?;
+                let add = |it: Entry| add(it.clone(), position_of(it.number));
+                each_share(fund, (amount, terms), (revision, true), add).await?;
+            }
             (Rows::Returns(returns), _) => {
-                let mut positions =
-                    HashMap::<_, _>::from_iter(returns.entries().map(|it| (it.number, None)));
-                let numbers = numbers(fund, present, holders.rows().map(|it| it.2.address)).await?;
-                for ((position, ..), number) in holders.rows().zip(numbers) {
-                    if let Some(wanted) = number.and_then(|it| positions.get_mut(&it)) {
-                        *wanted = Some(position);
-                    }
-                }
-                returns.entries().try_for_each(|it| add(it.clone(), positions[&it.number]))?;
+                let position_of = by_number(fund, holders).await?;
+                returns.entries().try_for_each(|it| add(it.clone(), position_of(it.number)))?;
             }
         }
         draft.finish()
     }
 }
 
-/// Hands over each member's part of a dividend, in a register that must keep this `revision`.
+/// What finds the position in the details, whose ids have the plan `holders`, of the member with a number.
+async fn by_number(
+    fund: &impl Fund,
+    holders: &ListPlan<'_>,
+) -> Result<impl Fn(u64) -> Option<usize>> {
+    let found =
+        numbers(fund, holders.list().revision, holders.rows().map(|it| it.2.address)).await?;
+    let mut all = Vec::from_iter(found.into_iter().zip(holders.rows().map(|it| it.0)));
+    all.sort_unstable();
+    Ok(move |number| Some(all[all.binary_search_by_key(&Some(number), |it| it.0).ok()?].1))
+}
+
+/// Hands over each member's part of a dividend, in a register that `is_named` as a record date or else must keep
+/// this `revision`.
 async fn each_share(
     fund: &impl Fund,
     (amount, terms): (Amount, Terms),
-    revision: u64,
+    (revision, is_named): (u64, bool),
     mut visit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
     // Nothing can be proposed without an id, so this has the present as its record date.
     let order = Order { id: String::new(), kind: PaymentKind::dividend(terms), amount };
     let mut from = Some(None::<Address>);
     while let Some(first) = from {
-        let page: Page<Row> = fund.view("rows_to_pay", &(&order, first, Some(MAX_PAGE))).await?;
+        let input = (&order, first, Some(MAX_PAGE));
+        let page: Page<Row> = match is_named {
+            true => fund.view("rows_by_record", &(input, revision, false)).await?,
+            false => fund.view("rows_to_pay", &input).await?,
+        };
         if page.revision != revision {
             return Err(Error::KeepsChanging.into());
         }

@@ -10,6 +10,7 @@ mod cash_outs;
 mod chain;
 mod heritage;
 mod model;
+mod named_dates;
 mod refunds;
 mod register;
 mod story;

@@ -18,6 +18,7 @@ use super::books::{Books, ReadArgs};
 use super::desk::{Desk, SendArgs};
 use super::notes::Notes;
 use super::pay::parse_percent;
+use super::record_date::Named;
 use super::sheet::{sender, with_progress};
 use super::table_file::{self, SkipRows};
 use super::trial::DryRun;
@@ -96,6 +97,9 @@ struct Counting {
     /// all members hold the same
     #[arg(long, conflicts_with = "one_member_one_vote")]
     by_shares: bool,
+    /// Let the members of this record date vote, with their shares then [default: those of the first proposal]
+    #[arg(long, value_name = "NAME")]
+    record: Option<String>,
     /// Keep the votes secret. The trustees of this meeting decrypt only the totals
     #[arg(long, value_name = "MEETING")]
     secret: Option<String>,
@@ -351,12 +355,14 @@ async fn open(
     let choices = names.as_ref().map_or(question.choices.len().max(2), Vec::len);
     ensure!(usize::from(seats) <= choices, "nothing was sent: there are more seats than choices");
     let secrecy = counting.secrecy(&desk.books, &rules, choices).await?;
+    let named = Named::find(&desk.books, counting.record.as_deref()).await?;
     let is_new = reader.ballot(&id).await?.is_none();
     if let (true, Some(Secrecy { meeting, .. })) = (is_new, &secrecy) {
         reader.origin(&reader.meeting(meeting).await?).await?.require_current()?;
     }
     if let (true, Quorum::Members(least @ 1..)) = (is_new, quorum) {
-        let members = reader.summary().await?.members;
+        let present = reader.summary().await?.members;
+        let members = named.as_ref().map_or(present, |it| it.date.members);
         ensure!(
             least <= members,
             "nothing was sent: the quorum is more than all {members} members"
@@ -384,7 +390,11 @@ async fn open(
         Some(secrecy) => BallotAction::OpenSecret { id, question, rules, secrecy },
         None => BallotAction::open(id, question, rules),
     };
-    decide(desk, desk.treasury.propose_to_ballots(&action)).await
+    let approve = async || desk.on_basis(desk.treasury.propose_to_ballots(&action)).await;
+    let Some(named) = named else { return send_approval(desk, approve().await?).await };
+    let propose = desk.treasury.propose_dated_ballot(&action, &named.id);
+    let fixed = async || Ok(reader.record_date(&action).await?);
+    send_approval(desk, named.approval(desk, (propose, fixed), approve).await?).await
 }
 
 /// The indexes of the choices that a member has named, in order.
@@ -412,7 +422,11 @@ fn marks_of(poll: &Poll, named: &[String]) -> anyhow::Result<Vec<u16>> {
 
 /// Sends an approval, and describes the ballot if that was the last.
 pub(super) async fn decide(desk: &Desk<'_>, approval: Call) -> anyhow::Result<()> {
-    let sent = desk.run(desk.on_basis(approval).await?).await?;
+    send_approval(desk, desk.on_basis(approval).await?).await
+}
+
+async fn send_approval(desk: &Desk<'_>, approval: Call) -> anyhow::Result<()> {
+    let sent = desk.run(approval).await?;
     let facts = match sent.output.as_deref().map(borsh::from_slice::<Decision<Ballot>>) {
         Some(Ok(Decision::Done(it) | Decision::AlreadyDone(it))) => facts(desk, &it.id).await?,
         _ => Notes::default(),

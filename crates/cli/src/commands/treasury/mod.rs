@@ -31,11 +31,13 @@ mod notes;
 mod old_keys;
 mod pay;
 mod pot;
+mod record_date;
 mod report;
 mod rescue;
 mod reserve;
 mod restate;
 mod review;
+mod roster;
 mod rows;
 mod sheet;
 mod sheet_file;
@@ -72,6 +74,10 @@ enum Command {
     Create(sheet::Create),
     /// Make the register equal to a sheet, or change only the rows that it has
     Import(sheet::Import),
+    /// Print the register as CSV
+    Members(roster::Args),
+    /// Keep the register as it is now, for later dividends and ballots
+    RecordDate(record_date::Args),
     /// Share an amount among the members by their shares
     Dividend(Box<pay::Dividend>),
     /// Pay each member the amount that a list gives them
@@ -94,6 +100,8 @@ enum Command {
     Books(year::Args),
     /// Print what each member got from dividends and lists as CSV, for tax slips
     Totals(year::Args),
+    /// Print each member's part of every dividend and list as CSV, for their statements
+    Statements(year::Args),
     /// Open a ballot or an election, vote in it, close it and tally it
     Ballot(ballot::Args),
     /// Appoint the trustees of secret ballots, or show how far they are
@@ -154,6 +162,9 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let ran = match args.command {
         Command::Create(args) => sheet::create(args, global).await,
         Command::Import(args) => sheet::import(args, global).await,
+        Command::Members(args) => roster::run(args, global).await,
+        Command::RecordDate(args) => record_date::run(args, global).await,
+        Command::Statements(args) => year::statements(args, global).await,
         Command::Dividend(args) => pay::dividend(*args, global).await,
         Command::Pay(args) => list::pay(*args, global).await,
         Command::Discard(args) => list::discard(args, global).await,

@@ -4,7 +4,7 @@ use anyhow::{bail, ensure};
 use marrowgate_treasury::bank::Rows;
 use marrowgate_treasury::{
     Ahead, Banked, Due, Fate, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId,
-    Prospect, SharedIds, Terms, on, strands, units, without_basis,
+    Prospect, RecordDate, SharedIds, Terms, on, strands, units, without_basis,
 };
 use marrowgate_types::{Address, Amount, Call, Hash, Params, TxId};
 
@@ -12,6 +12,7 @@ use super::bank_payout::{self, BankArgs, Proposing};
 use super::books::Books;
 use super::desk::SendArgs;
 use super::notes::Notes;
+use super::record_date::Named;
 use super::trial::DryRun;
 use super::{pot, rows, slips};
 use crate::Global;
@@ -32,6 +33,9 @@ pub(super) struct Dividend {
     dry_run: bool,
     #[command(flatten)]
     title: Title,
+    /// Pay the members and shares of this record date [default: those of the first proposal]
+    #[arg(long, value_name = "NAME")]
+    record: Option<String>,
     /// Round each part down to a multiple of this, such as 0.01 [default: the base unit, or a cent with --bank]
     #[arg(long, value_name = "COINS")]
     round_to: Option<String>,
@@ -110,6 +114,7 @@ pub(super) async fn dividend(args: Dividend, global: &Global) -> anyhow::Result<
         id,
         dry_run,
         title,
+        record,
         round_to,
         minimum,
         withhold,
@@ -130,8 +135,11 @@ pub(super) async fn dividend(args: Dividend, global: &Global) -> anyhow::Result<
     if bank.is_given() {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
         let (instruction, params) = (bank.instruction(&books).await?, &books.params);
-        let rows =
-            Rows::Dividend(parse_coins(&amount, params)?, terms(params, instruction.step()?)?);
+        let (amount, terms) = (parse_coins(&amount, params)?, terms(params, instruction.step()?)?);
+        let rows = match Named::find(&books, record.as_deref()).await? {
+            Some(named) => Rows::DatedDividend(amount, terms, named.date.revision),
+            None => Rows::Dividend(amount, terms),
+        };
         let shared = if latest_holders { SharedIds::PayLatest } else { SharedIds::Refuse };
         let id = &id.unwrap_or_else(|| "x".repeat(MAX_ID_BYTES));
         let asked =
@@ -139,18 +147,24 @@ pub(super) async fn dividend(args: Dividend, global: &Global) -> anyhow::Result<
         return bank.propose(&books, (asked, rows), &instruction, global).await;
     }
     let kind = |params: &Params| terms(params, Terms::PLAIN.round_to).map(PaymentKind::dividend);
-    pay_all(&send, (id, title), (kind, &amount), dry_run, global).await
+    pay_all(&send, (id, title, record), (kind, &amount), dry_run, global).await
 }
 
 pub(super) async fn grant(args: Grant, global: &Global) -> anyhow::Result<()> {
     let Grant { send, amount, id, dry_run, title } = args;
-    pay_all(&send, (id, title), (|_: &Params| Ok(PaymentKind::Grant), &amount), dry_run, global)
-        .await
+    pay_all(
+        &send,
+        (id, title, None),
+        (|_: &Params| Ok(PaymentKind::Grant), &amount),
+        dry_run,
+        global,
+    )
+    .await
 }
 
 async fn pay_all(
     send: &SendArgs,
-    (id, title): (Option<String>, Title),
+    (id, title, record): (Option<String>, Title, Option<String>),
     (kind, coins): (impl Fn(&Params) -> anyhow::Result<PaymentKind>, &str),
     is_dry: bool,
     global: &Global,
@@ -162,16 +176,31 @@ async fn pay_all(
     };
     if is_dry {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
-        return dry_run(&books, (&order(&books.params)?, &title), send, global).await;
+        let named = Named::find(&books, record.as_deref()).await?.map(|it| it.date);
+        return dry_run(&books, (&order(&books.params)?, &title, named), send, global).await;
     }
     let desk = send.open(global).await?;
     let order = order(&desk.books.params)?;
-    desk.pay(&order, approval(&desk.books, &order, Asked::Anew(&title)).await?).await
+    let approve = async || approval(&desk.books, &order, Asked::Anew(&title)).await;
+    let Some(named) = Named::find(&desk.books, record.as_deref()).await? else {
+        return desk.pay(&order, approve().await?).await;
+    };
+    let reader = &desk.books.reader;
+    if let Some(paid) = reader.payment(&order.id).await?.filter(|it| it.order == order) {
+        let is_same = reader.paid_rows(&order.id, None, 1).await?.revision == named.date.revision;
+        ensure!(is_same, "nothing was sent: {:?} was paid by another record date", order.id);
+        return desk.report_paid(paid).await;
+    }
+    let fixed = async || {
+        Ok(Some(reader.prospect(&order).await?).filter(|it| it.is_fixed).map(|it| it.record))
+    };
+    let propose = desk.treasury.propose_dated(&order, title.title.as_deref(), &named.id);
+    desk.pay(&order, named.approval(&desk, (propose, fixed), approve).await?).await
 }
 
 async fn dry_run(
     books: &Books,
-    (order, title): (&Order, &Title),
+    (order, title, named): (&Order, &Title, Option<RecordDate>),
     send: &SendArgs,
     global: &Global,
 ) -> anyhow::Result<()> {
@@ -180,8 +209,11 @@ async fn dry_run(
     let first = first_proposal(books, order, &call, sender).await?;
     let mut run = DryRun::after(books, first, call, &send.call, global).await?;
     let (prospect, decimals) = (books.reader.prospect(order).await?, books.params.decimals);
-    if prospect.is_fixed {
-        run.notes.add_record_date(prospect.record);
+    if let Some(record) = named.or(prospect.is_fixed.then_some(prospect.record)) {
+        run.notes.add_record_date(record);
+        if prospect.is_fixed && record.revision != prospect.record.revision {
+            run.obstacles.push("this has been proposed with another record date".into());
+        }
     }
     let ahead = Ahead::read(&books.reader).await?;
     if !ahead.is_balance_unknown {
@@ -200,7 +232,8 @@ async fn dry_run(
         run.obstacles.push(format!("{:?} was already paid: use a new id to pay again", order.id));
     }
     if order.kind.terms().is_some() {
-        let dividend = books.reader.dry_run(order).await?;
+        let reader = named.map_or(books.reader.clone(), |it| books.reader.by_record_date(it));
+        let dividend = reader.dry_run(order).await?;
         return run.report(|notes| rows::print(&dividend, notes, books, global));
     }
     run.notes.add("members", prospect.record.members).add_money(

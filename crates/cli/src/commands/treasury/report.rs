@@ -57,6 +57,7 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     notes.add("threshold", officers.threshold).text.add_each("officer", &officers.addresses);
     notes.json.insert("officers".into(), json!(officers.addresses));
     staff::describe(&books, &mut notes).await?;
+    super::record_date::list(&books, &mut notes).await?;
 
     let running = books.all_running().await?;
     for live in &running {

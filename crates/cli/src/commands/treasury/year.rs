@@ -1,19 +1,19 @@
-//! `books` and `totals`: what a treasurer needs to close a year.
+//! `books`, `totals` and `statements`: what a treasurer needs to close a year.
 
 use anyhow::{bail, ensure};
 use marrowgate_client::api::{Change, ErrorCode, INDEX_LAGS, Level};
 use marrowgate_treasury::books::{self, Booked, Period};
 use marrowgate_treasury::totals::{self, MemberTotals};
-use marrowgate_treasury::{Ahead, Error, Reader};
-use marrowgate_types::{Address, Amount};
+use marrowgate_treasury::{Ahead, Error, Reader, Row, paid_to};
+use marrowgate_types::{Address, Amount, Timestamp};
 
 use super::books::Books;
 use super::notes::Notes;
 use super::stream::{Cell, Stream};
-use crate::Global;
 use crate::commands::entries::Dates;
 use crate::progress::Progress;
 use crate::send::connect;
+use crate::{Global, show};
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -150,5 +150,38 @@ pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
         params.decimals,
     );
     super::pot::describe(&books, &mut notes).await?;
+    table.finish(printed.map(|()| notes), global)
+}
+
+const STATEMENT_HEADINGS: [&str; 12] = [
+    "member", "number", "payment", "kind", "time", "shares", "amount", "withheld", "retained",
+    "paid", "paid_to", "note",
+];
+
+pub(super) async fn statements(args: Args, global: &Global) -> anyhow::Result<()> {
+    let (Books { reader, params, .. }, period) = args.open(global).await?;
+    let (payments, mut notes) = (settled_payouts(&reader, period).await?, Notes::default());
+    let (mut table, mut lines) = (Stream::new(&STATEMENT_HEADINGS, params.decimals, global), 0u64);
+    let printed = async {
+        for Booked { payment, .. } in &payments {
+            let (order, time) =
+                (&payment.order, show::time(Timestamp(payment.time_ms)).to_string());
+            let kind = if order.kind.is_dividend() { "dividend" } else { "list" };
+            let print = |Row { member, amount: paid, withheld, retained, note, number }| {
+                lines += 1;
+                let (number, shares, to) =
+                    (number.to_string(), member.shares.to_string(), paid_to(member.address));
+                let texts = [&*member.id, &number, &order.id, kind, &time, &shares].map(Cell::Text);
+                let money = [paid + withheld + retained, withheld, retained, paid].map(Cell::Money);
+                let cells = texts.into_iter().chain(money).chain([&*to, &note].map(Cell::Text));
+                table.add(&Vec::from_iter(cells))
+            };
+            reader.each_row(order, true, print).await?;
+        }
+        anyhow::Ok(())
+    };
+    let printed = printed.await;
+    let paid = payments.iter().map(|it| it.payment.received()).sum();
+    notes.add("lines", lines).add_money("paid", paid, params.decimals);
     table.finish(printed.map(|()| notes), global)
 }
