@@ -39,6 +39,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [interpreter](interpreter.md) | How can the interpreter be fast, and still stop at an exact instruction? |
 | [floats](floats.md) | How can floats give the same bits on every machine? |
 | [calls-between-contracts](calls-between-contracts.md) | How can contracts call each other, when a long call holds a lock? |
+| [tokens](tokens.md) | How can a long call pay 400,000 holders in another contract's token? |
 | [blocked-calls](blocked-calls.md) | Where did a call wait whose callee was being upgraded? |
 | [callees-that-never-lock](callees-that-never-lock.md) | Why is a callable contract's migration short? |
 | [contract-upgrades](contract-upgrades.md) | How do new code and a long migration take effect together? |

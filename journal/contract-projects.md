@@ -16,6 +16,7 @@ These were weighed on paper, and only the last was built. The copy is 127 files 
 is the first `cargo test`, which compiles the ledger with optimisation: 94 s, and about 7 CPU minutes
 for the whole guide, on 32 shared cores at a load of 125. After a change to the contract and its
 tests, `cargo test` took 3 s. If the crates are ever published, only two lines of the template change.
+`contract new --git URL` changes those two lines, for an author who has a repository to name: the project then has 6 files in place of 315.
 
 ## Getting the sources into the binary
 
