@@ -32,6 +32,7 @@ pub(crate) struct Terms {
     pub(crate) until: Option<Level>,
     pub(crate) at: Level,
     pub(crate) hold_ms: u64,
+    pub(crate) if_behind: Option<&'static str>,
     /// A call may wait for a second node, and no payment should wait with it.
     pub(crate) has_call: bool,
 }
@@ -144,10 +145,12 @@ impl Gateway {
         let count: usize = list.iter().map(|it| it.count).sum();
         let mut body = encode(&(count as u32));
         list.iter().for_each(|it| body.extend(&it.bytes));
-        let Terms { until, at, hold_ms, .. } = terms;
+        let Terms { until, at, hold_ms, if_behind, .. } = terms;
         let held =
             until.map(|until| format!("&until={until}&hold_ms={hold_ms}")).unwrap_or_default();
-        let answer = self.nodes.submit(&format!("/v1/transactions?at={at}{held}"), body).await;
+        let behind = if_behind.map(|it| format!("&if_behind={it}")).unwrap_or_default();
+        let answer =
+            self.nodes.submit(&format!("/v1/transactions?at={at}{held}{behind}"), body).await;
         let whole = answer.and_then(|it| {
             read(it).filter(|it| it.entries.len() == count).ok_or(Refusal::of(ErrorCode::InDoubt))
         });

@@ -1,6 +1,6 @@
 //! Reading a member's request into values, from which the request to a node is then built.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use marrowgate_api::ErrorCode;
+use marrowgate_api::limits::HOLD_MS;
 use marrowgate_types::{Address, MAX_INPUT_BYTES, TxId};
 use tokio::time::timeout;
 
@@ -69,6 +70,17 @@ impl<'a> Asked<'a> {
         self.text(name).map(|text| parsed(name, text)).transpose()
     }
 
+    /// For how long a node may hold the request. One that it held longer would look like its silence.
+    pub(crate) fn hold_ms(&self) -> Reply<u64> {
+        Ok(self.value("hold_ms")?.unwrap_or(HOLD_MS).min(HOLD_MS))
+    }
+
+    /// What a node is to do if it is behind.
+    pub(crate) fn if_behind(&self) -> Reply<Option<&'static str>> {
+        let known = |given| ["refuse", "wait"].into_iter().find(|it| *it == given);
+        self.text("if_behind").map(|it| known(it).ok_or_else(|| malformed("if_behind"))).transpose()
+    }
+
     /// A parameter in hexadecimal.
     pub(crate) fn bytes(&self, name: &str) -> Reply<Vec<u8>> {
         let bytes = serde_json::from_value::<marrowgate_api::Bytes>(self.text(name).into());
@@ -85,6 +97,8 @@ impl<'a> Asked<'a> {
             if !is_plain || value.len() > MAX_VALUE_BYTES {
                 return Err(malformed(name));
             }
+            let capped = (*name == "hold_ms").then(|| self.hold_ms()).transpose()?;
+            let value = capped.as_ref().map_or(&value as &dyn Display, |it| it);
             _ = write!(route, "{}{name}={value}", std::mem::replace(&mut separator, '&'));
         }
         Ok(route)
@@ -108,7 +122,7 @@ pub(crate) async fn receive(body: Body) -> Reply<Bytes> {
     })
 }
 
-pub(crate) fn bad_body(why: impl std::fmt::Display) -> Refusal {
+pub(crate) fn bad_body(why: impl Display) -> Refusal {
     Refusal::new(ErrorCode::BadRequest, format!("the body is not valid: {why}"))
 }
 
@@ -127,6 +141,8 @@ mod tests {
     fn only_parsed_paths_and_named_plain_parameters_reach_a_node() {
         let asked = route("/v1/blocks/+07?raw=1&limit=2&at=final&at=x&hold_ms=3", &["limit"]);
         assert_eq!(asked, Some(Some("/v1/blocks/7?at=final&limit=2".into())));
+        let held = route("/v1/blocks/7?hold_ms=25000", &["hold_ms"]);
+        assert_eq!(held, Some(Some("/v1/blocks/7?hold_ms=5000".into())));
         for malformed in
             ["/v1/blocks/7%2Fraw", "/v1/blocks/..", "/v1/blocks/7?at=a%26b", "/v1/blocks/"]
         {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
-use marrowgate_api::limits::HOLD_MS;
 use marrowgate_api::{BINARY, ErrorCode, JsonTransaction, Submitted, Verdict};
 use marrowgate_types::{Action, Transaction, encode};
 
@@ -46,11 +45,12 @@ impl Gateway {
             self.allow(transaction, &mut caller).await.map_err(Refusal::for_good)?;
         }
         let until = asked.value("until")?;
-        let hold_ms = asked.value("hold_ms")?.unwrap_or(HOLD_MS).min(HOLD_MS);
+        let hold_ms = asked.hold_ms()?;
         let terms = Terms {
             until,
             at: asked.value("at")?.unwrap_or_default(),
             hold_ms: hold_ms - hold_ms % HOLD_STEP_MS,
+            if_behind: asked.if_behind()?,
             has_call: transactions.iter().any(|it| it.body().action.call().is_some()),
         };
 

@@ -573,3 +573,32 @@ fn an_unlisted_follower_gets_no_block_and_a_listed_one_does() {
     network.pay_through(2, Wait::FINAL);
     assert_eq!(network.heights(3).0.0, 0);
 }
+
+#[test]
+fn a_payment_is_refused_or_kept_as_it_asks_while_the_gateways_node_is_behind() {
+    let mut door = Door::open(2, [4, 4]);
+    door.claim("ada");
+    let own = door.office.network.api(0).to_owned();
+    door.start_before(&own, "");
+    let (pass, devnet) = (door.pass("ada"), &door.office.network.devnet);
+    assert_eq!(door.ask(&pass, &format!("/v1/accounts/{}", door.accounts["ada"]), None).0, 200);
+    let payment = door.signer("ada").sign(Action::transfer(Address([9; 32]), Amount(1), None));
+    let payment = json!(JsonTransaction::from(&payment.unwrap()));
+    let url = &door.url;
+    let post = async |how: &str| {
+        let path = format!("/v1/transactions?until=final&if_behind={how}");
+        ask(&http_client(), url, &pass, &path, Some(&payment)).await
+    };
+    devnet.node(1).pause().unwrap();
+    support::until("the node is behind", || devnet.node(0).status().filter(|it| it.stale));
+    assert_eq!(block_on(post("never")).0, 400);
+    let (code, reply) = block_on(post("refuse"));
+    assert_eq!((code, &reply["code"]), (503, &json!("not_ready")), "{reply}");
+    assert_eq!(devnet.node(0).status().unwrap().pending, 0);
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        devnet.node(1).resume().unwrap();
+    };
+    let ((code, reply), ()) = block_on(async { tokio::join!(post("wait"), resume) });
+    assert!(code == 200 && reply["status"].is_string(), "{reply}");
+}
