@@ -174,6 +174,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [pool-in-slabs](pool-in-slabs.md) | What does it cost to take a transaction, a repeat, or a nonce out of order? |
 | [resident-state](resident-state.md) | How does a state of 25 million accounts stay in memory? |
 | [uniform-keys](uniform-keys.md) | How do two cores hold 40,000 scattered transactions a second among 25 million accounts? |
+| [compact-buckets](compact-buckets.md) | How does the state take less disk without a migration? |
 | [memory](memory.md) | Where does a node's memory go? |
 | [block-log](block-log.md) | What does it cost to store blocks at high rates? |
 | [receipt-index](receipt-index.md) | How is a transaction found by its id? |

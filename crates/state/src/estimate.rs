@@ -46,6 +46,8 @@ struct Sample {
     paths: usize,
     hash: Hash,
     bytes: Vec<u8>,
+    /// How many it takes in its pack.
+    stored: u32,
     /// Of its entries, and 0 for a blob.
     weight: u64,
     /// How many trees hold the one that it is in.
@@ -63,12 +65,20 @@ impl Store {
         let (mut total, mut read_bytes) = (0u64, 0);
         let (mut counted, mut linked) = (BTreeSet::new(), BTreeSet::new());
         while let Some(sample) = ahead.pop() {
-            let Sample { parts: Reverse(parts), paths, hash, bytes, weight, nesting, position } =
-                sample;
+            let Sample {
+                parts: Reverse(parts),
+                paths,
+                hash,
+                bytes,
+                stored,
+                weight,
+                nesting,
+                position,
+            } = sample;
             if !counted.insert(hash) {
                 continue;
             }
-            total = total.saturating_add(parts.saturating_mul(bytes.len() as u64) / PARTS);
+            total = total.saturating_add(parts.saturating_mul(stored.into()) / PARTS);
             let Some(chunk) = Chunk::split(&bytes) else { continue };
             // No path is spent on a tree or a blob that another entry stands for already.
             let is_branch = chunk.kind == Kind::Branch;
@@ -106,10 +116,11 @@ impl Store {
 
     /// A chunk, as the root of a tree that stands only for itself.
     fn sample(&self, hash: Hash) -> Result<Sample> {
-        let bytes = self.0.packs.for_peer(hash)?.map(|found| found.bytes).unwrap_or_default();
+        let found = self.0.packs.for_peer(hash)?;
+        let (stored, bytes) = found.map(|it| (it.entry.len, it.bytes)).unwrap_or_default();
         let node = Node::decode(&bytes).filter(|node| node.kind() != Kind::Blob);
         let weight = node.map_or(0, |node| totals(&node).weight);
         let (parts, position) = (Reverse(PARTS), Hash::of(&[]));
-        Ok(Sample { parts, paths: 1, hash, bytes, weight, nesting: 0, position })
+        Ok(Sample { parts, paths: 1, hash, bytes, stored, weight, nesting: 0, position })
     }
 }

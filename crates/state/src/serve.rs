@@ -59,7 +59,8 @@ impl Store {
                     below.extend(distance.min().map(|distance| (Reverse(distance), child)));
                 }
             }
-            let (least, sent) = (found.bytes.len() / MOST_SQUEEZE, squeeze(found.bytes));
+            let (least, sent) =
+                (found.bytes.len() / MOST_SQUEEZE, squeeze(&found.bytes).into_owned());
             bytes += sent.len().max(least) + if descends { FRAME_BYTES } else { 0 };
             chunks.push((hash, sent));
         }

@@ -133,6 +133,12 @@ impl Store {
         Self::new(Arc::new(MemDisk::new()), Options::default()).expect("a new MemDisk cannot fail")
     }
 
+    /// Compresses the buckets that it writes from now on, which about halves the packs. Releases up to
+    /// 0.5.0 would take those for damage, so call it once such a release can no longer open this disk.
+    pub fn squeeze_from_now(&self) {
+        self.0.packs.squeezes.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// An empty tree.
     pub fn tree(&self) -> Tree {
         Tree::new(self, Link::EMPTY)

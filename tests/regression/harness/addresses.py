@@ -36,6 +36,11 @@ def someone(label: str) -> str:
     return encode(bytes(SigningKey(digest(label)).verify_key))
 
 
+def as_stored(address: bytes) -> bytes:
+    """What a pack holds of an address in one piece. A compressed bucket may leave out its ends."""
+    return address[8:24]
+
+
 def crowd(count: int) -> list[tuple[str, str, int]]:
     return [(f"m{i}", encode(digest(f"m{i}")), 1) for i in range(count)]
 

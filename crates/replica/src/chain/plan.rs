@@ -2,10 +2,17 @@
 
 use marrowgate_disk::Disk;
 use marrowgate_state::Store;
-use marrowgate_store::{Checkpoint, CheckpointList, intact};
-use marrowgate_types::Height;
+use marrowgate_store::{Checkpoint, CheckpointList, Version, intact};
+use marrowgate_types::{Height, Rules};
 
 use crate::{BlockStore, Halt, Tip};
+
+/// Lets `store` squeeze its buckets if a release that cannot read those would refuse a home of `version`.
+pub(super) fn squeeze_if_closed(store: &Store, version: Version) {
+    if version >= Version::of(Rules::SIXTH) {
+        store.squeeze_from_now();
+    }
+}
 
 /// Everything that one checkpoint job needs.
 #[derive(Debug)]
@@ -29,6 +36,7 @@ impl Plan {
     ) -> Result<CheckpointList, Halt> {
         let Self { mut manifest, finalized, confirmed, side_segment, leased } = self;
         let log = blocks.log();
+        squeeze_if_closed(store, log.version());
         let tips = finalized.iter().chain(&confirmed);
         store.checkpoint(&tips.map(|tip| tip.state.tree()).collect::<Vec<_>>())?;
         log.roll()?;

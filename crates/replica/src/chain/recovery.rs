@@ -16,7 +16,7 @@ use marrowgate_ledger::{Fault, Ledger, State};
 use marrowgate_state::{Options, StateError, Store};
 use marrowgate_store::segments::Location;
 use marrowgate_store::{Checkpoint, CheckpointList, has_vote_record};
-use marrowgate_store::{Entry, intact};
+use marrowgate_store::{Entry, Version, intact};
 use marrowgate_types::{Block, BlockRef, Certificate, Height, ProducerId};
 
 use crate::chain::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
@@ -108,6 +108,8 @@ pub(crate) fn recover(
         pack_bytes: *pack_bytes,
     };
     let ledger = &Ledger::under(genesis, Store::new(disk.clone(), options)?, config.rules);
+    let named = genesis.rules.map_or(log.version(), Version::of);
+    super::plan::squeeze_if_closed(ledger.store(), named.max(log.version()));
     reads.check()?;
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());

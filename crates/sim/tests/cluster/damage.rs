@@ -142,7 +142,9 @@ fn spoil_account(net: &mut Net, at: usize, number: u64) {
     let disk = net.nodes[at].disk.clone();
     for pack in net.files(at, "state-0").iter().filter(|it| it.ends_with(".pack")) {
         let bytes = disk.read(pack).unwrap().unwrap();
-        let copies = bytes.windows(32).enumerate().filter(|(_, it)| *it == account(number).0);
+        // In a squeezed bucket, an address may share its ends with the one before.
+        let middle = &account(number).0[8..24];
+        let copies = bytes.windows(16).enumerate().filter(|(_, it)| *it == middle);
         copies.for_each(|(offset, _)| disk.spoil(pack, offset as u64));
     }
     disk.replace("state-suspect", &[]).unwrap();

@@ -39,6 +39,9 @@ pub(crate) struct Args {
     /// Read and write one transfer at a time, as a token's contract does.
     #[arg(long)]
     calls: bool,
+    /// Store buckets as releases up to 0.5.0 do.
+    #[arg(long)]
+    unsqueezed: bool,
     /// Transfers in a block.
     #[arg(long, default_value_t = 100_000)]
     transfers: u32,
@@ -70,7 +73,11 @@ impl Args {
         let file_cache_bytes = self.file_cache_mib.map_or(u64::MAX, |mib| mib << 20);
         let options =
             Options { cache_bytes: self.cache_mib << 20, file_cache_bytes, ..Options::default() };
-        Ok(Store::new(Arc::new(FsDisk::new(folder)?), options)?)
+        let store = Store::new(Arc::new(FsDisk::new(folder)?), options)?;
+        if !self.unsqueezed {
+            store.squeeze_from_now();
+        }
+        Ok(store)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! | File | Holds |
 //! | --- | --- |
-//! | `state-N.pack` | chunks, one to a record |
+//! | `state-N.pack` | chunks, one to a record, as they are or [squeezed](crate::squeeze) |
 //! | `state-N.index` | where each chunk is in pack `N`; written when the pack is full, and rebuilt if lost |
 //! | `state-manifest` | the kept roots, and how long each pack was when they were saved |
 //! | `state-suspect` | nothing: its presence makes the next start check the kept roots |
@@ -25,7 +25,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -34,7 +34,7 @@ use marrowgate_disk::{Disk, DiskError, Format, RecordReader};
 use marrowgate_types::Hash;
 use parking_lot::RwLock;
 
-use crate::{Options, Result, StateError, resident::allow_disk};
+use crate::{Options, Result, StateError, resident::allow_disk, squeeze::expanded};
 
 const VERSION: u32 = 1;
 const PACK: Format = Format { magic: *b"MGSP", version: VERSION };
@@ -63,6 +63,8 @@ pub(crate) struct Packs {
     pub(crate) written_bytes: AtomicU64,
     /// The size at which pruning is next worth its cost.
     pub(crate) prune_at_bytes: AtomicU64,
+    /// Whether new records may be squeezed.
+    pub(crate) squeezes: AtomicBool,
     /// A chunk that some tree has been found to lack.
     pub(crate) lost: RwLock<Option<Hash>>,
 }
@@ -116,14 +118,14 @@ impl Packs {
     pub(crate) fn only_candidate(&self, hash: Hash) -> Option<Vec<u8>> {
         allow_disk().ok()?;
         let [(entry, reader)] = &self.candidates(hash, None)[..] else { return None };
-        reader.read_nearby(entry.position()).ok()
+        reader.read_nearby(entry.position()).ok().map(expanded)
     }
 
     /// The newest chunk with the tag of `hash`, if it is intact. The caller must hash it.
     pub(crate) fn newest_candidate(&self, hash: Hash) -> Option<Vec<u8>> {
         allow_disk().ok()?;
         let (entry, reader) = self.candidates(hash, None).into_iter().next()?;
-        reader.read_nearby(entry.position()).ok()
+        reader.read_nearby(entry.position()).ok().map(expanded)
     }
 
     fn candidates(&self, hash: Hash, skipped_pack: Option<u32>) -> Vec<(Entry, RecordReader)> {
@@ -162,7 +164,7 @@ impl Packs {
 
     /// A damaged chunk leaves the index, so that whoever has its content next writes it again.
     fn checked(&self, entry: Entry, read: Result<Vec<u8>, DiskError>) -> Result<Option<Found>> {
-        let found = match read {
+        let found = match read.map(expanded) {
             Ok(bytes) => Some(Found { entry, hash: Hash::of(&bytes), bytes }),
             Err(DiskError::Damaged { .. }) => None,
             Err(error) => return Err(error.into()),

@@ -18,7 +18,7 @@ use super::{
     listing_name, pack_name,
     writer::{Manifest, OpenPack, Writer, entry},
 };
-use crate::{Options, Result};
+use crate::{Options, Result, squeeze::expanded};
 
 pub(crate) struct Recovered {
     pub(crate) packs: Arc<Packs>,
@@ -45,6 +45,7 @@ pub(crate) fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Recovered
         readers: Default::default(),
         bytes: 0.into(),
         written_bytes: 0.into(),
+        squeezes: false.into(),
         lost: Default::default(),
         prune_at_bytes: manifest.prune_at_bytes.into(),
     });
@@ -85,7 +86,10 @@ fn recover_pack(packs: &Packs, writer: &mut Writer, pack: u32) -> Result<Option<
         None => {
             let mut listing = Vec::new();
             let opened = RecordWriter::open(disk, &name, PACK, |scanned| match scanned {
-                Scanned::Record(at, chunk) => listing.push(entry(pack, at, Hash::of(chunk), chunk)),
+                Scanned::Record(at, stored) => {
+                    let chunk = expanded(stored.to_vec());
+                    listing.push(entry(pack, at, Hash::of(&chunk), &chunk));
+                }
                 Scanned::Lost(bytes) => first_lost = first_lost.or(Some(bytes.start)),
             });
             listing.iter().for_each(|&entry| packs.index.insert(entry));

@@ -21,7 +21,7 @@ use super::{
     index::{Entry, FRESH, PARENT, Tag},
     listing_name, pack_name, unless_damaged,
 };
-use crate::{Result, chunk::Chunk};
+use crate::{Result, chunk::Chunk, squeeze::squeeze};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest {
@@ -94,8 +94,9 @@ impl Writer {
             return Ok(found.entry);
         }
         let pack_bytes = u64::from(self.packs.options.pack_bytes);
+        let stored = if self.packs.squeezes.load(Relaxed) { squeeze(chunk) } else { chunk.into() };
         let open = self.open_pack()?;
-        let entry = entry(open.pack, open.file.append(chunk), hash, chunk);
+        let entry = entry(open.pack, open.file.append(&stored), hash, chunk);
         open.listing.push(entry);
         let size = open.file.size();
         self.buffered.insert(hash, entry);

@@ -11,6 +11,7 @@ mod proof;
 mod prune;
 mod reader;
 mod skim;
+mod squeezed;
 mod sync;
 mod warm;
 mod world;

@@ -6,7 +6,7 @@ is run again. The index of receipts reads every block since the genesis again be
 anything, and then holds each entry twice. --control leaves the sector alone.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, verdict
 from harness.net import Net
 from harness.signing import Account, transfer
@@ -29,7 +29,7 @@ before = receipts_kilobytes()
 (pack,) = [it for it in net.files(2, "state-*.pack") if it.parent.name == "chain"]
 if not CONTROL:
     with open(pack, "r+b") as file:
-        file.seek(file.read().rindex(decode(someone("77"))) // 512 * 512)
+        file.seek(file.read().rindex(as_stored(decode(someone("77")))) // 512 * 512)
         file.write(bytes(512))
 net.start(2)
 assert net.ready(2) == "ready" and net.reach(net.height() + 60, 2)

@@ -6,7 +6,7 @@ no handover from them, and wait in the first epoch as if cut off. Had a change a
 panic in health.rs. One more restart cures it. With --control there are only two changes.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict
 from harness.changing import Changing
 from harness.signing import Account, transfer
@@ -30,7 +30,7 @@ for i in seated:
     member = decode(someone(str(313 * i + 5)))
     for pack in (net.home(i) / "data/chain").glob("state-*.pack"):
         data = bytearray(pack.read_bytes())
-        while (at := data.find(member) // 512 * 512) >= 0:
+        while (at := data.find(as_stored(member)) // 512 * 512) >= 0:
             data[at : at + 512] = bytes(512)
         pack.write_bytes(data)
     # A node leaves this when a read meets the damage.

@@ -6,7 +6,7 @@ write, and fails on that very chunk. So does every further try, with --partial t
 start until one succeeds. With --control no sector is bad.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, WORK, say, verdict
 from harness.net import Net
 from harness.signing import Account, transfer
@@ -26,7 +26,7 @@ assert net.reach(net.json("transfer", someone("ann"), 5)["height"] + 70)
 net.stop()
 for pack in [] if CONTROL else net.files(0, "state-*.pack"):
     data = bytearray(pack.read_bytes())
-    while (at := data.find(decode(someone("5"))) // 512 * 512) >= 0:
+    while (at := data.find(as_stored(decode(someone("5")))) // 512 * 512) >= 0:
         data[at : at + 512] = bytes(512)
     pack.write_bytes(data)
     # A node leaves this when a read meets the damage.

@@ -5,7 +5,7 @@ not follow on that. So all take themselves and each other for followers, none gi
 is asked for chunks. Restarts do not help. With --control the founders keep their seats.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict
 from harness.changing import Changing
 from harness.signing import Account, transfer
@@ -31,7 +31,7 @@ for i in seated:
     member = decode(someone(str(313 * i + 5)))
     for pack in (net.home(i) / "data/chain").glob("state-*.pack"):
         data = bytearray(pack.read_bytes())
-        while (at := data.find(member) // 512 * 512) >= 0:
+        while (at := data.find(as_stored(member)) // 512 * 512) >= 0:
             data[at : at + 512] = bytes(512)
         pack.write_bytes(data)
     # A node leaves this when a read meets the damage.

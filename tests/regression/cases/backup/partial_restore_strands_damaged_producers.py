@@ -6,7 +6,7 @@ chunks, so it refuses, and names `--partial`. With that each goes back to the ba
 asking for the `--trust-disk` that it has been given. With --control no state is damaged.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.net import Net
 from harness.runbook import restart
@@ -25,7 +25,7 @@ net.kill(*nodes)
 for i in [] if CONTROL else nodes:
     for pack in (net.home(i) / "data/chain").glob("state-*.pack"):
         data = bytearray(pack.read_bytes())
-        while (at := data.find(decode(someone("5"))) // 512 * 512) >= 0:
+        while (at := data.find(as_stored(decode(someone("5")))) // 512 * 512) >= 0:
             data[at : at + 512] = bytes(512)
         pack.write_bytes(data)
     # A node leaves this when a read meets the damage.

@@ -6,7 +6,7 @@ by itself. But to prove some receipts `restore` now mends the home's state, cann
 half way at every try. With --control no sector is bad.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, WORK, say, verdict
 from harness.net import Net
 from harness.signing import Account, transfer
@@ -25,7 +25,7 @@ net.forget_missing(0, 1)
 net.stop(1)
 for pack in [] if CONTROL else (net.home(1) / "data/chain").glob("state-*.pack"):
     data = bytearray(pack.read_bytes())
-    while (at := data.find(decode(someone("5"))) // 512 * 512) >= 0:
+    while (at := data.find(as_stored(decode(someone("5")))) // 512 * 512) >= 0:
         data[at : at + 512] = bytes(512)
     pack.write_bytes(data)
 

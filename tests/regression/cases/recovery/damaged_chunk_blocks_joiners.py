@@ -7,7 +7,7 @@ and mend its state at the next start. The follower turns from one state to the n
 producer could give it every block. --control leaves the sector alone.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict
 from harness.net import Net
 from harness.signing import Account, submit, transfer
@@ -19,7 +19,7 @@ until(lambda: net.height() > 135, 60)
 (pack,) = [it for it in net.files(0, "state-*.pack") if it.parent.name == "chain"]
 if not CONTROL:
     with open(pack, "r+b") as file:
-        file.seek(file.read().rindex(decode(someone("77"))) // 512 * 512)
+        file.seek(file.read().rindex(as_stored(decode(someone("77")))) // 512 * 512)
         file.write(bytes(512))
 follower = net.join(net.port + 1)
 until(lambda: not net.alive(0) or net.get("/v1/status", follower).get("ready"), 75)

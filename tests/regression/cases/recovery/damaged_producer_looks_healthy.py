@@ -8,7 +8,7 @@ up.
 
 import time
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict
 from harness.loopback import http
 from harness.net import Net
@@ -29,7 +29,7 @@ if not CONTROL:
 time.sleep(2)
 (pack,) = [it for it in net.files(0, "state-*.pack") if it.parent.name == "chain"]
 with open(pack, "r+b") as file:
-    file.seek(file.read().rindex(decode(member)) // 512 * 512)
+    file.seek(file.read().rindex(as_stored(decode(member))) // 512 * 512)
     file.write(bytes(512))
 path = f"{net.api(0)}/v1/accounts/{member}"
 until(lambda: not net.alive(0) or http(path)[0] == 200, 20, 1)

@@ -9,7 +9,7 @@ status and every metric that an alert watches say that all is well, so a balance
 
 import time
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict
 from harness.loopback import http
 from harness.net import Net
@@ -25,7 +25,7 @@ assert net.ready(1) == "ready"
 (pack,) = [it for it in net.files(1, "state-*.pack") if it.parent.name == "chain"]
 if not CONTROL:
     with open(pack, "r+b") as file:
-        file.seek(file.read().rindex(decode(member)) // 512 * 512)
+        file.seek(file.read().rindex(as_stored(decode(member))) // 512 * 512)
         file.write(bytes(512))
 path = f"{net.api(1)}/v1/accounts/{member}"
 until(lambda: not net.alive(1) or http(path)[0] == 200, 30, 1)

@@ -7,7 +7,7 @@ says for ever that it is catching up, and names neither the cause nor a remedy. 
 lost.
 """
 
-from harness.addresses import decode
+from harness.addresses import as_stored, decode
 from harness.case import CONTROL, say, verdict
 from harness.net import Net
 
@@ -24,7 +24,7 @@ assert net.reach(net.height() + 140)
 net.stop(0)
 (pack,) = [it for it in net.files(0, "state-*.pack") if it.parent.name == "chain"]
 with open(pack, "r+b") as file:
-    file.seek(file.read().rindex(member) // 512 * 512)
+    file.seek(file.read().rindex(as_stored(member)) // 512 * 512)
     file.write(bytes(512))
 for trust_disk in (False, True):
     net.start(0, trust_disk=trust_disk)

@@ -8,7 +8,7 @@ leaves the sector alone.
 
 import shutil
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, verdict
 from harness.churning import churn, state_megabytes
 from harness.disks import move_to_small_disk
@@ -29,7 +29,7 @@ net.stop()
 say(f"stopped at block {height}. The node never used more than {most} of its {DISK} MB")
 for pack in net.files(0, "state-*.pack") * (not CONTROL):
     with open(pack, "r+b") as file:
-        if (at := file.read().rfind(decode(someone("77")))) >= 0:
+        if (at := file.read().rfind(as_stored(decode(someone("77"))))) >= 0:
             file.seek(at // 512 * 512)
             file.write(bytes(512))
 net.start(0)

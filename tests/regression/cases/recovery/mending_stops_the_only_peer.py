@@ -8,7 +8,7 @@ has a bad sector.
 
 import time
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, verdict, wait_for
 from harness.net import Net
 from harness.signing import Account, submit, transfer
@@ -26,7 +26,7 @@ net.up()
 for i in [0] if CONTROL else [0, 1]:
     (pack,) = [it for it in net.files(i, "state-*.pack") if it.parent.name == "chain"]
     with open(pack, "r+b") as file:
-        file.seek(file.read().rindex(decode(members[i])) // 512 * 512)
+        file.seek(file.read().rindex(as_stored(decode(members[i]))) // 512 * 512)
         file.write(bytes(512))
 say("the read:", net.get(f"/v1/accounts/{members[0]}"))
 net.stop(0)

@@ -7,7 +7,7 @@ merely absent, so neither stops the node. The follower turns from one state to t
 state.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict
 from harness.net import Net
 from harness.signing import Account, submit, transfer
@@ -20,7 +20,7 @@ net.stop()
 net.up()
 (pack,) = [it for it in net.files(0, "state-*.pack") if it.parent.name == "chain"]
 with open(pack, "r+b") as file:
-    file.seek(file.read().rindex(decode(member)) // 512 * 512)
+    file.seek(file.read().rindex(as_stored(decode(member))) // 512 * 512)
     file.write(bytes(512))
 if not CONTROL:
     replies = [net.get(f"/v1/accounts/{someone(str(i))}") for i in range(5000)]

@@ -6,7 +6,7 @@ history since it is not alone. Both stay at block 0. Under 0.4.0 both ran on, an
 other mended them. With --control only the first has a bad sector.
 """
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict, wait_for
 from harness.net import Net
 from harness.signing import Account, submit, transfer
@@ -24,7 +24,7 @@ net.up()
 for i in [0] if CONTROL else [0, 1]:
     (pack,) = [it for it in net.files(i, "state-*.pack") if it.parent.name == "chain"]
     with open(pack, "r+b") as file:
-        file.seek(file.read().rindex(decode(members[i])) // 512 * 512)
+        file.seek(file.read().rindex(as_stored(decode(members[i]))) // 512 * 512)
         file.write(bytes(512))
 say("the reads:", [net.get(f"/v1/accounts/{members[i]}", i) for i in (0, 1)])
 until(lambda: not net.alive(0) and not net.alive(1), 2)

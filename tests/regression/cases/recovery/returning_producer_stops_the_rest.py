@@ -8,7 +8,7 @@ first has a bad sector.
 
 import time
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, verdict, wait_for
 from harness.net import Net
 from harness.signing import Account, submit, transfer
@@ -30,7 +30,7 @@ wait_for(lambda: all(net.get("/v1/status", i)["first_height"] > left for i in ot
 for i in [0] if CONTROL else others:
     (pack,) = [it for it in net.files(i, "state-*.pack") if it.parent.name == "chain"]
     with open(pack, "r+b") as file:
-        file.seek(file.read().rindex(decode(members[i])) // 512 * 512)
+        file.seek(file.read().rindex(as_stored(decode(members[i]))) // 512 * 512)
         file.write(bytes(512))
 time.sleep(1)
 last = max(left, net.height())

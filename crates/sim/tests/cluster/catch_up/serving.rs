@@ -65,7 +65,7 @@ fn a_node_that_meets_damage_while_it_serves_a_state_stops_and_mends_it() {
     net.run_slots(80);
     let (disk, pack) = (net.nodes[0].disk.clone(), net.files(0, "state-0").pop().unwrap());
     let (bytes, account) = (disk.read(&pack).unwrap().unwrap(), Hash::of(&encode(&77u64)).0);
-    disk.spoil(&pack, bytes.windows(32).rposition(|it| it == account).unwrap() as u64);
+    disk.spoil(&pack, bytes.windows(16).rposition(|it| *it == account[8..24]).unwrap() as u64);
     net.audit.damaged(0);
     wipe(&mut net, 1);
     net.until("the producer has stopped", 20_000, |net| net.nodes[0].halt.is_some());
