@@ -46,8 +46,11 @@ three times. The times are of the processor, with checkpoints.
 | The same: 6 blocks of 100,000 | 1,336, 1,097, 1,227 | 2,236, 1,835, 1,892 | 1.67, 1.67, 1.54 |
 | A whole node: 40,000 transfers from 2,000 senders, ms | 780, 1,230, 1,340 | 890, 1,430, 1,530 | 1.14, 1.16, 1.14 |
 
-The last row is the ignored test `a_token_transfer_costs_a_node_at_most_twice_a_plain_one`. A token transfer writes three rows where a plain one writes two, so
-it weighs 83 units in a block against 43. Blocks in which every transfer is of another token were not timed.
+The last row is the ignored test `a_token_transfer_costs_a_node_at_most_twice_a_plain_one`.
+
+A token transfer writes three rows where a plain one writes two, so we first gave it a weight of 83 units against 43. That was wrong for the worst case. With
+4,000 transfers of 4,000 different tokens (the group `issuers`), each takes the ledger 17 µs against 2.1, since no two share a path. A unit of weight stands for 100 ns, so
+it now weighs 171. That changes no fee, but a block holds a quarter as many token transfers as plain ones.
 
 ## Planted faults
 

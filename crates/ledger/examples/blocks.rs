@@ -275,6 +275,41 @@ fn tokens(mut chain: Chain) {
     }
 }
 
+/// The worst for tokens: each transfer of a block is of another.
+fn many_tokens(mut chain: Chain) {
+    let mut issuers = Vec::new();
+    for _ in 0..ORDINARY / 100 {
+        let deploy =
+            |_| chain.sent_by(0, Action::Deploy { code: TOKEN_CODE.clone(), reads: Vec::new() });
+        let deploys = Vec::from_iter((0..100).map(deploy));
+        issuers.extend(deploys.iter().map(|it| Address::of_contract(member(0), it.body().nonce)));
+        chain.good_block(&deploys);
+    }
+    let mint = script().mint(member(0), 1 << 40).times(300).counting(0);
+    let mints = Vec::from_iter(issuers.iter().map(|&it| chain.sent_by(0, mint.on(it).into())));
+    let mut blocks = vec![chain.good_block(&mints).0];
+    while issuers.iter().any(|&it| chain.state.would_wait(it).unwrap())
+        || chain.state.unfolded_credits() > 0
+    {
+        blocks.push(chain.good_block(&[]).0);
+    }
+    report("minting 4,000 tokens for 300 each", blocks);
+    repeat("4,000 transfers, each of another token", 64, chain, |chain| {
+        let transfer = |&token| {
+            let ([from, to], amount) = ([(); 2].map(|()| chain.anyone() % 300), Amount(1));
+            chain.sent_by(
+                from,
+                Action::TransferToken {
+                    to: member(to),
+                    tokens: Tokens { token, amount },
+                    memo: None,
+                },
+            )
+        };
+        issuers.iter().map(transfer).collect()
+    });
+}
+
 /// Times a landing block again and again, in turn with the blocks around it, since one sample
 /// would say little. Several payouts keep pace, since an endless loop takes all the spare units,
 /// so a whole group of them lands in that block.
@@ -387,6 +422,10 @@ fn main() {
     }
     if wanted("tokens") {
         tokens(chain.clone());
+    }
+    if wanted("issuers") {
+        repeat("4,000 transfers of coins", 64, chain.clone(), |it| it.transfers(ORDINARY));
+        many_tokens(chain.clone());
     }
     if wanted("landing") {
         landing("one payout to all", chain.clone(), 1, accounts as u32);

@@ -60,8 +60,8 @@ const TOP_UP_UNITS: Units = Units(2_000);
 const KEYS_UNITS: Units = Units(20);
 /// The same for checking a new key, and for the rows of an account that is claimed.
 const KEY_CHANGE_UNITS: Units = Units(100);
-/// The same for finding a token's balances, and writing two of them.
-const TOKEN_UNITS: Units = Units(32);
+/// The same for writing two balances of a token that nothing else in the block uses.
+const TOKEN_UNITS: Units = Units(120);
 /// The same for each account that a board's order lists.
 const LISTED_UNITS: u64 = 200;
 /// Validating the most awkward module takes this many times as long as transfers of its size.

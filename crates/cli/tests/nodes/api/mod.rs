@@ -15,5 +15,5 @@ mod openapi;
 mod payments;
 mod refusals;
 mod strangers;
-mod tokens;
+pub(crate) mod tokens;
 mod verdicts;

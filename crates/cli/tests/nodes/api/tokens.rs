@@ -9,7 +9,7 @@ use super::harness::{call, pay, plan, user};
 use crate::support::Network;
 
 /// Burns what is attached, and mints 1 for each of 300 accounts and 5 coins' worth for its caller.
-const ISSUER: &str = r#"(module
+pub(crate) const ISSUER: &str = r#"(module
   (import "marrowgate" "context" (func $context (param i32)))
   (import "marrowgate" "token_accept" (func $accept (param i32) (result i32)))
   (import "marrowgate" "token_burn" (func $burn (param i32)))

@@ -12,6 +12,7 @@ use marrowgate_types::{Call, Nonce, SecretKey, Timestamp};
 
 use super::*;
 use crate::api::harness::http_client;
+use crate::api::tokens::ISSUER;
 
 /// A treasury whose members `ada`, `ben` and `cy` have accounts, and a gateway for it.
 struct Door {
@@ -342,6 +343,32 @@ fn every_route_is_classified_and_only_four_answer_without_a_pass() {
         assert_eq!(status, 400, "{reply}");
         assert_eq!(block_on(door.office.network.client.transaction(sent.id())).unwrap(), None);
     }
+}
+
+#[test]
+fn a_member_sends_tokens_and_reads_only_their_own() {
+    let door = Door::open(1, [4, 4]);
+    door.claim("ada");
+    let [ada, ben] = ["ada", "ben"].map(|id| door.accounts[id]);
+    std::fs::write(door.office.dir().join("issuer.wasm"), wat::parse_str(ISSUER).unwrap()).unwrap();
+    let deployed = door.office.run("ann", "contract deploy issuer.wasm");
+    let token = deployed["contract"].as_str().unwrap();
+    door.office.run("ann", &format!("contract call {token} issue"));
+    door.office.run("ann", &format!("transfer {ada} 3 --token {token}"));
+
+    door.as_member("ada", &format!("transfer {ben} 1 --token {token}"));
+    assert_eq!(door.as_member("ada", &format!("balance --token {token}"))["balance"], "2000000");
+    assert_eq!(
+        door.as_member("ada", &format!("history --token {token}"))["entries"][1]["amount"],
+        "-1000000"
+    );
+    let status = |route: String| {
+        door.ask(&door.pass("ada"), &format!("/v1/tokens/{token}/accounts/{route}"), None).0
+    };
+    assert_eq!(
+        [format!("{ben}"), format!("{ben}/history"), format!("{ada}/proof")].map(status),
+        [403, 403, 404]
+    );
 }
 
 #[test]
