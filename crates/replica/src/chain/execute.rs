@@ -121,7 +121,7 @@ impl Chain {
             let count = before + u64::from(candidate.executed().is_none() || due);
             let is_logged = candidate.is_logged();
             under_way.insert(hash, (count, unlogged + u64::from(!is_logged)));
-            let may_vouch = vouches && before < MAX_VOUCHED as u64;
+            let may_vouch = vouches && before < self.sync_gap_blocks.min(MAX_VOUCHED as u64);
             if before < window || may_vouch && !is_logged && unlogged < LOGGING_BLOCKS {
                 self.gather(around, hash);
                 let lacks_batches = |it: &Candidate| matches!(it.stage, Stage::Gathering(_));

@@ -51,6 +51,8 @@ pub(crate) struct Chain {
     pub(crate) log: BlockLog,
     execution: Execution,
     capacities: Capacities,
+    /// A state sync skips at least so many blocks, and drops the logged ones beyond. So it logs no further ahead.
+    sync_gap_blocks: u64,
     committing: bool,
     /// The candidates that lack batches, and the blocks that are missing, as of the last change.
     gathering: Vec<BlockHash>,
@@ -137,6 +139,7 @@ impl Chain {
             ledger,
             log,
             execution: Execution::default(),
+            sync_gap_blocks: settings.sync_gap_blocks,
             committing: false,
             gathering: Vec::new(),
             missing: BTreeSet::new(),

@@ -25,8 +25,8 @@ use crate::{Halt, Header};
 const MAX_CANDIDATES: usize = 2_048;
 /// The most proposals that are worked on before any majority has voted for them.
 const MAX_UNCERTIFIED: usize = 3;
-/// A producer vouches for at most this many blocks beyond the last that it has run. Safety needs no bound.
-/// This one keeps their headers few, and keeps it well short of a state sync, which would drop them.
+/// A producer vouches for at most this many blocks beyond the last that it has run. Safety needs no bound,
+/// and this one keeps their headers few.
 pub(super) const MAX_VOUCHED: usize = 256;
 /// The most blocks that are sought for consensus at once.
 const MAX_SOUGHT: usize = 4;
