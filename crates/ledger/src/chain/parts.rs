@@ -60,12 +60,11 @@ impl Parts {
         self.is_spoilt |= !first.iter().map(|it| it.id()).eq(self.applied.iter().copied());
         self.apply(rest)?;
         let Self { mut block, start: mut whole, is_spoilt, .. } = self;
-        let (spent, runs) = (whole.effort.spent(), block.unjudged.take().unwrap_or_default());
         let handling = shares::offer_to_new(&mut whole, &all)?;
-        if is_spoilt || !room::would_all_run(&mut whole, &runs, spent) {
+        let Some(left) = room::judge(&mut block, &mut whole).filter(|_| !is_spoilt) else {
             return Ok(None);
-        }
-        shares::leave_debts(&mut block, handling)?;
+        };
+        shares::end_new(&mut block, left, handling)?;
         let (mut world, outcome) = block.close()?;
         world.accounts.rows.commit()?;
         if world.accounts.rows.namesakes_written != whole.world.accounts.rows.namesakes_written {
@@ -84,8 +83,8 @@ impl Parts {
         let used = self.block.effort.spent() - self.start.effort.spent();
         self.block.effort.offer(offer.saturating_sub(used));
         self.block.apply_all(transactions)?;
-        // A call may have been parked for want of effort, or be owed what the whole block leaves of it.
-        self.is_spoilt = !self.block.effort.is_on_offer() || self.block.has_cancelled_a_lock;
+        // A call may have been parked for want of effort.
+        self.is_spoilt = !self.block.effort.is_on_offer();
         Ok(())
     }
 }

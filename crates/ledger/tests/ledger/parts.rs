@@ -183,3 +183,23 @@ fn parts_give_a_block_exactly_until_later_calls_would_have_parked_an_earlier_one
     }
     assert!(were_same[0] && were_same.contains(&false), "{were_same:?}");
 }
+
+#[test]
+fn a_cancelled_lock_frees_as_many_calls_as_the_whole_block_has_effort_left_for() {
+    let freed = [0, 600].map(|transfers| {
+        let mut chain = Sandbox::with_params(tight());
+        let contract = puppets(&mut chain, 1, 0)[0];
+        let lock = send(&mut chain, alice(), script().forever().on(contract));
+        (0..64).for_each(|_| {
+            _ = send(&mut chain, bob(), capped(script().idle(200).on(contract), 600))
+        });
+        chain.block();
+        let nonce = chain.receipt(lock).unwrap().nonce;
+        let cancel = chain.transaction(alice(), Action::Cancel { nonce });
+        let later = (0..transfers).map(|_| chain.transaction(alice(), named(1, 0))).collect();
+        let (is_same, outcome) = is_same_in(&mut chain, &[vec![cancel], later]);
+        assert!(is_same);
+        outcome.included().count() - transfers - 1
+    });
+    assert!(freed.iter().all(|it| (1..64).contains(it)), "{freed:?}");
+}

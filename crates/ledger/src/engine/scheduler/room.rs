@@ -92,14 +92,15 @@ impl NewCall {
     }
 }
 
-/// Whether `whole`, which is about to apply all of its transactions, would have had room for each of these
-/// `runs`. Their count of effort began at `spent`.
-pub(crate) fn would_all_run(whole: &mut Block, runs: &[Unjudged], mut spent: u64) -> bool {
-    runs.iter().all(|&Unjudged { call, spent: [before, after], unforeseen }| {
-        whole.effort.spend(before - std::mem::replace(&mut spent, after));
-        let (has_room, left) = (call.has_room(whole), whole.effort.left());
+/// Judges the calls that `parts` has run, as `whole` would, which has had its offer for all the transactions
+/// and has applied none. If each had room, this gives what they would have left of the offer.
+pub(crate) fn judge(parts: &mut Block, whole: &mut Block) -> Option<u64> {
+    for Unjudged { call, spent: [before, after], unforeseen } in parts.unjudged.take()? {
+        whole.effort.spend(before - whole.effort.spent());
+        let left = call.has_room(whole).then(|| whole.effort.left())?;
         whole.effort.spend(after - before);
         call.allow_for(whole, left, unforeseen);
-        has_room
-    })
+    }
+    whole.effort.spend(parts.effort.spent() - whole.effort.spent());
+    Some(whole.effort.left())
 }

@@ -194,8 +194,13 @@ pub(crate) fn offer_to_new(block: &mut Block, transactions: &[&Transaction]) -> 
     Ok(handling)
 }
 
-/// Records what the next block must give way by.
-pub(crate) fn leave_debts(block: &mut Block, handling: Units) -> Result<()> {
+/// Ends the new transactions, whose calls have `left` so much of their offer. That goes to the calls that
+/// a cancel has freed. The next block gives way for their `handling`.
+pub(crate) fn end_new(block: &mut Block, left: u64, handling: Units) -> Result<()> {
+    if block.has_cancelled_a_lock {
+        block.effort.offer(left.min(Shares::of(&block.world).new_calls));
+        release(block, FREED_AT_ONCE)?;
+    }
     let World { rulebook, charter, facts, .. } = &mut block.world;
     let excess = Scale::excess(handling.min(charter.params.ordinary_units));
     facts
@@ -206,9 +211,5 @@ pub(crate) fn leave_debts(block: &mut Block, handling: Units) -> Result<()> {
 pub(crate) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
     let handling = offer_to_new(block, transactions)?;
     block.apply_all(transactions)?;
-    if block.has_cancelled_a_lock {
-        block.effort.offer(block.effort.left().min(Shares::of(&block.world).new_calls));
-        release(block, FREED_AT_ONCE)?;
-    }
-    leave_debts(block, handling)
+    end_new(block, block.effort.left(), handling)
 }
