@@ -10,7 +10,9 @@
 use std::sync::Arc;
 
 use marrowgate_ledger::{Begun, Outcome, Parts, State};
-use marrowgate_types::{BatchHash, Block, BlockHash, BlockRef, Round, Rules, Timestamp, Units};
+use marrowgate_types::{
+    BatchHash, Block, BlockHash, BlockRef, Continuation, Round, Rules, Timestamp, Units,
+};
 use marrowgate_wire::{Part, ShortName};
 use parking_lot::Mutex;
 
@@ -69,6 +71,8 @@ impl HeadStart {
 
 /// What a leader has named of its block.
 pub(crate) struct Named {
+    /// The steps differ with the extensions.
+    pub(crate) continuations: Vec<Continuation>,
     pub(crate) extensions: u8,
     pub(crate) time: Timestamp,
     pub(crate) batches: Vec<BatchHash>,
@@ -191,8 +195,9 @@ impl Chain {
         let stream = self.execution.stream.as_ref();
         let stream = stream.filter(|it| (it.round, it.parent) == (round, parent.hash))?;
         let held = stream.named.iter().filter_map(|&name| around.batches.find(name));
-        let (_, time) = self.execution.ahead.as_ref()?.begun(parent.hash, stream.extensions)?;
+        let (begun, time) = self.execution.ahead.as_ref()?.begun(parent.hash, stream.extensions)?;
         Some(Named {
+            continuations: begun.continuations().to_vec(),
             extensions: stream.extensions,
             time,
             batches: held.map(|it| it.hash()).collect(),

@@ -5,7 +5,6 @@ use marrowgate_types::Units;
 use marrowgate_wire::{Part, Version, short_name};
 
 use super::Replica;
-use crate::chain::Naming;
 use crate::producer::taken_up_to;
 use crate::{Message, Peer, Place};
 
@@ -44,13 +43,13 @@ impl Replica {
         let (round, parent) = (producer.consensus.coming_turn()?, producer.next_parent());
         let least = self.chain.part_due(&mut self.port.io(), round, parent)?;
         let named = self.with_chain(|chain, around| chain.named(around, round, parent));
-        let (extensions, earlier) = match named {
-            Some(named) => (named.extensions, named.batches),
+        let ((steps, extensions), earlier) = match named {
+            Some(named) => ((named.continuations, named.extensions), named.batches),
             None => {
                 let (naming, most, _) = self.naming(parent, 0)?;
                 let begun = self
                     .with_chain(|chain, around| chain.begun_after(around, parent, naming, most))?;
-                (begun.1, Vec::new())
+                (begun, Vec::new())
             }
         };
         let budget = Units(self.batches.capacity().0 * NAMED_PERCENT / 100);
@@ -65,9 +64,6 @@ impl Replica {
                 Part { round, parent: parent.hash, extensions, first, batches },
                 true,
             );
-            let (steps, _) = self.with_chain(|chain, around| {
-                chain.begun_after(around, parent, Naming::All, extensions)
-            })?;
             let lists = (steps, [earlier, next].concat());
             self.with_producer(|it, around| {
                 it.abridger.foretell(&mut around.io, around.peers, round, lists);

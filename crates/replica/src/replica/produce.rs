@@ -97,7 +97,7 @@ impl Replica {
     fn build(&mut self) -> Option<()> {
         let turn = self.role.producer_mut()?.turn()?;
         let (naming, most, planned) = self.naming(turn.parent, turn.failures(&self.chain.tree))?;
-        let (continuations, extensions) =
+        let begun =
             self.with_chain(|chain, around| chain.begun_after(around, turn.parent, naming, most))?;
         if self.with_mempool(|mempool, around| mempool.awaits_batch(around, turn.came_ms)) {
             return None;
@@ -108,11 +108,11 @@ impl Replica {
         let budget = turn.budget(&self.chain.tree, capacity, self.batches.weight());
         let taken = taken_up_to(&self.chain.tree, turn.parent);
         let named = self.with_chain(|chain, around| chain.named(around, turn.round, turn.parent));
-        let (extensions, time, first) = match named {
+        let ((continuations, extensions), time, first) = match named {
             Some(it) if it.time == epoch.slots.start(turn.time) => {
-                (it.extensions, it.time, it.batches)
+                ((it.continuations, it.extensions), it.time, it.batches)
             }
-            _ => (extensions, turn.time, Vec::new()),
+            _ => (begun, turn.time, Vec::new()),
         };
         let batches = self.with_mempool(|mempool, around| {
             mempool.fill_block(around, &first, budget, &taken, turn.parent.height, turn.time)

@@ -2,6 +2,7 @@
 
 use marrowgate_replica::Update;
 use marrowgate_types::Height;
+use marrowgate_types::Units;
 
 use crate::ALICE;
 use crate::net::{Net, SLOT_MS};
@@ -85,4 +86,32 @@ fn a_power_cut_on_every_node_loses_nothing_final_or_acknowledged() {
         net.until_paid(ALICE, 4 * (cut as u128 + 1));
     }
     assert!(net.views().all(|view| view.double_votes.is_empty()));
+}
+
+#[test]
+fn a_late_leader_proposes_the_steps_of_the_extensions_that_its_parts_have_named() {
+    let mut net = Net::with(1, 0, |params, _| {
+        (params.block_units, params.ordinary_units) = (Units(100_000), Units(70_000));
+    });
+    let endless = net.deploy_loop(Units(100_000_000));
+    net.run_slots(2);
+    let endless = net.sign(endless);
+    assert_eq!(net.submit(0, vec![endless]), [Ok(())]);
+    net.run_slots(4);
+    net.mid_slot();
+    let before = net.view(0).confirmed.block;
+    net.pay(0, ALICE, 300);
+    let left_ms = SLOT_MS - net.now().0 % SLOT_MS;
+    net.run_ms(left_ms - 5);
+    net.pause(0);
+    net.run_ms(SLOT_MS / 3);
+    net.resume(0);
+    net.run_ms(SLOT_MS / 3);
+    let Some(Update::Confirmed(last)) =
+        net.updates(0).iter().rfind(|it| matches!(it, Update::Confirmed(_)))
+    else {
+        panic!("no block")
+    };
+    assert_eq!((last.block.round, last.block.parent), (before.round.next(), before.hash));
+    assert!(last.block.extensions > 0 && net.view(0).counters.streamed_blocks == 1);
 }
