@@ -9,7 +9,8 @@
 | Write with `bryl-nacha` | The best of four readers in a trial (14 of 16 planted faults), but at version 0.2, and with three more crates. It accepts a blank account and a zero amount |
 | **Write the five kinds of line here, and let others read them** | 60 lines. A line that is not 94 characters is an error, so no value can shift another |
 
-`achkit` checks the files in CI, and must refuse seven planted faults. No bank has seen them.
+`achkit` checks the files in CI, and must refuse seven planted faults. `bryl-nacha` found no fault in the four files of a dividend to 400,000 members, nine in ten by bank, and their cents equal the statements'.
+Writing them took 3.6 s, in one run of a development build on 8 cores. No bank has seen them.
 
 - **The type of account is asked for.** Checking is the usual one, but a default would have sent every savings account a wrong code.
 - **A routing number of eight digits is refused, and not padded.** Its check digit would prove the missing zero. But the same spreadsheet has then dropped the zeros of the account numbers, which have no check digit.

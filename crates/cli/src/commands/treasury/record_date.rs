@@ -27,6 +27,8 @@ pub(super) async fn run(Args { send, id }: Args, global: &Global) -> anyhow::Res
     }
     let desk = send.open(global).await?;
     let (reader, mut notes) = (&desk.books.reader, Notes::default());
+    // A treasury that is made under rules 5 has a register with record dates, but older ballots.
+    ensure!(reader.has_secret_ballots().await?, "{NEEDS_RULES_6}");
     let is_new = reader.named_record_date(&id).await.context(NEEDS_RULES_6)?.is_none();
     let mut attempts = 0..ATTEMPTS;
     let record = loop {
@@ -53,7 +55,7 @@ pub(super) async fn run(Args { send, id }: Args, global: &Global) -> anyhow::Res
 }
 
 const NEEDS_RULES_6: &str =
-    "nothing was sent: the record dates cannot be read. A treasury has them from rules 6 on";
+    "nothing was sent: a treasury has named record dates only once the chain has moved to rules 6";
 
 pub(super) fn describe(record: RecordDate, notes: &mut Notes) {
     notes.add_record_date(record).json.extend([
