@@ -29,13 +29,25 @@ impl Reader {
     pub async fn each_member(
         &self,
         mut visit: impl FnMut(Member),
+        progress: impl FnMut(u64, u64),
+    ) -> Result<Option<u64>, Error> {
+        self.each_numbered_member(|member, _| visit(member), progress).await
+    }
+
+    /// The same with each member's number, unless the first release wrote their row.
+    pub(crate) async fn each_numbered_member(
+        &self,
+        mut visit: impl FnMut(Member, Option<u64>),
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Option<u64>, Error> {
         let mut read = 0;
         let visit = |address: &[u8], mut holding: &[u8]| {
             let address = Address(address.try_into().ok()?);
             let (shares, id) = BorshDeserialize::deserialize(&mut holding).ok()?;
-            visit(Member { id, address, shares });
+            visit(
+                Member { id, address, shares },
+                Option::deserialize(&mut holding).unwrap_or(None),
+            );
             read += 1;
             Some(())
         };

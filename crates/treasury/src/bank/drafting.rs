@@ -9,8 +9,8 @@ use super::{
     BankError, Details, Entry, Fund, Header, Instruction, Record, Records, Result, Returns,
 };
 use crate::{
-    Digest, Due, Error, ListPlan, Listed, Order, Page, Payment, PaymentKind, Pot, Row, Terms,
-    Upload,
+    Digest, Due, Error, ListPlan, Listed, Member, Order, Origin, Page, Payment, PaymentKind,
+    Portion, Pot, Prospect, RecordDate, Row, Terms, Upload, share_of,
 };
 
 /// What a payout's members are due.
@@ -73,14 +73,36 @@ impl Request<'_> {
         Ok(found)
     }
 
-    /// A new record, which [`Records::keep`] has yet to save. `holders` is the plan of the details' ids, and
-    /// `list` that of a list's rows. It fails with [`Error::KeepsChanging`] if the register has changed since either.
+    /// Its record, which [`Records::keep`] has yet to save. That is the `earlier` one only if drafting it again gives
+    /// the same bytes, since whoever made it may have forged what it was made of.
+    ///
+    /// The `plans` are those of the details' ids and of a list's rows. It fails with [`Error::KeepsChanging`] if
+    /// the register has changed since either.
     pub async fn draft(
         &self,
         fund: &impl Fund,
         records: &Records,
+        plans: (&ListPlan<'_>, Option<&ListPlan<'_>>),
+        (earlier, now_ms): (Option<&Record>, u64),
+    ) -> Result<Record> {
+        if let Some(earlier) = earlier {
+            let Header { salt, made_ms, .. } = *earlier.header();
+            let again = self.draft_with(fund, records, plans, (salt, made_ms)).await?;
+            if again.seal() == earlier.seal() {
+                return Ok(again);
+            }
+        }
+        let mut salt = [0; 32];
+        getrandom::fill(&mut salt).expect("the system has random numbers");
+        self.draft_with(fund, records, plans, (salt, now_ms)).await
+    }
+
+    async fn draft_with(
+        &self,
+        fund: &impl Fund,
+        records: &Records,
         (holders, list): (&ListPlan<'_>, Option<&ListPlan<'_>>),
-        made_ms: u64,
+        (salt, made_ms): (Digest, u64),
     ) -> Result<Record> {
         if Pot::FIXED.iter().any(|it| it.name().eq_ignore_ascii_case(self.id)) {
             return Err(BankError::PotsName(self.id.into()));
@@ -90,12 +112,15 @@ impl Request<'_> {
             Rows::Dividend(amount, terms) => (amount, Due::Shares(terms), present),
             Rows::DatedDividend(amount, terms, revision) => (amount, Due::Shares(terms), revision),
             Rows::List(listed) => (listed.total(), Due::Listed, present),
-            Rows::Returns(it) => (it.total(), Due::Returned(it.origin), it.revision),
+            // What the pot holds is asked anew for each order.
+            Rows::Returns(it) => (
+                it.total(),
+                Due::Returned(Origin { from_pot: Amount::ZERO, ..it.origin }),
+                it.revision,
+            ),
         };
         let (id, request, instruction) = (self.id.into(), self.digest(), self.instruction.clone());
-        let mut header =
-            Header { salt: [0; 32], id, amount, due, revision, request, made_ms, instruction };
-        getrandom::fill(&mut header.salt).expect("the system has random numbers");
+        let header = Header { salt, id, amount, due, revision, request, made_ms, instruction };
         let mut draft = Draft::begin(records.drafts()?, header)?;
         let mut add = |mut entry: Entry, position: Option<usize>| {
             // A bank takes no payment of nothing.
@@ -173,7 +198,11 @@ async fn each_share(
 ) -> Result<()> {
     // Nothing can be proposed without an id, so this has the present as its record date.
     let order = Order { id: String::new(), kind: PaymentKind::dividend(terms), amount };
-    let mut from = Some(None::<Address>);
+    let mut from = if is_named {
+        Some(None)
+    } else {
+        each_stored(fund, &order, revision, &mut visit).await?.map(Some)
+    };
     while let Some(first) = from {
         let input = (&order, first, Some(MAX_PAGE));
         let page: Page<Row> = match is_named {
@@ -187,6 +216,34 @@ async fn each_share(
         page.items.into_iter().try_for_each(|row| visit(row.into()))?;
     }
     Ok(())
+}
+
+/// The same from the register's storage, which is much quicker than its views. It stops at the first member whose
+/// number is not stored, and gives their address.
+async fn each_stored(
+    fund: &impl Fund,
+    order: &Order,
+    revision: u64,
+    mut visit: impl FnMut(Entry) -> Result<()>,
+) -> Result<Option<Address>> {
+    let RecordDate { total_shares, revision: now, .. } =
+        fund.view::<Prospect>("prospect", order).await?.record;
+    let (terms, mut end) = (order.kind.terms().unwrap_or(Terms::PLAIN), Ok(None));
+    let add = |member: Member, number: Option<u64>| {
+        if !matches!(end, Ok(None)) {
+            return;
+        }
+        // Shares that do not fit are those of another revision, or of none that a dividend can go by.
+        let Some(number) = number.filter(|_| u128::from(member.shares.max(1)) <= total_shares)
+        else {
+            return end = Ok(Some(member.address));
+        };
+        let Portion { paid, withheld } =
+            terms.portion(share_of(order.amount, member.shares, total_shares));
+        end = visit(Row { withheld, ..Row::plain(number, member, paid) }.into()).map(|()| None);
+    };
+    let read = fund.each_holder(add).await?;
+    if (now, read) == (revision, Some(revision)) { end } else { Err(Error::KeepsChanging.into()) }
 }
 
 impl From<Row> for Entry {

@@ -102,5 +102,16 @@ pub async fn write_files(
             returned,
         })
     };
-    split(&record).map(write).collect()
+    let (mut files, mut written) = (split(&record), Vec::new());
+    while let Some(first) = files.next() {
+        // Two at a time, since each is held in memory.
+        let second = files.next();
+        let (first, second) = std::thread::scope(|scope| {
+            let second = second.map(|it| scope.spawn(|| write(it)));
+            (write(first), second.map(|it| it.join().expect("writing a file does not panic")))
+        });
+        written.push(first?);
+        written.extend(second.transpose()?);
+    }
+    Ok(written)
 }

@@ -6,7 +6,7 @@ use marrowgate_types::Address;
 
 use super::{BankError, Result};
 use crate::list::{IDS_PER_VIEW, VIEWS_AT_ONCE};
-use crate::{BankPart, Digest, Error, Order, Page, Payment, Reader, Row};
+use crate::{BankPart, Digest, Error, Member, Order, Page, Payment, Reader, Row};
 
 /// A fund's views, on a node or on a ledger in the same process.
 pub trait Fund {
@@ -16,6 +16,12 @@ pub trait Fund {
         method: &str,
         input: &impl BorshSerialize,
     ) -> impl Future<Output = std::result::Result<T, Error>>;
+
+    /// Does what [`Reader::each_member`] does, and adds each member's number if that is stored.
+    fn each_holder(
+        &self,
+        visit: impl FnMut(Member, Option<u64>),
+    ) -> impl Future<Output = std::result::Result<Option<u64>, Error>>;
 }
 
 impl Fund for Reader {
@@ -25,6 +31,13 @@ impl Fund for Reader {
         input: &impl BorshSerialize,
     ) -> std::result::Result<T, Error> {
         crate::reader::view(self.client(), self.treasury().fund, method, input).await
+    }
+
+    async fn each_holder(
+        &self,
+        visit: impl FnMut(Member, Option<u64>),
+    ) -> std::result::Result<Option<u64>, Error> {
+        self.each_numbered_member(visit, |_, _| ()).await
     }
 }
 

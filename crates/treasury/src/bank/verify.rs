@@ -14,7 +14,7 @@ use crate::{Banked, Order, PaymentKind, Row};
 
 /// So many rows are compared in turn, and so many such stretches at once.
 const STRETCH_ROWS: usize = 30_000;
-const STRETCHES_AT_ONCE: usize = 3;
+const STRETCHES_AT_ONCE: usize = 4;
 
 /// Fails unless the bank's rows in `record` are those of the uploaded or paid `order`, and fit their format.
 pub async fn verify(fund: &impl Fund, order: &Order, record: &Record) -> Result<()> {

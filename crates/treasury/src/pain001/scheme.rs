@@ -45,7 +45,8 @@ pub(crate) fn in_basic_letters(text: &str, most: usize) -> String {
 
 impl BankAccount {
     fn is_in(&self, countries: &str) -> bool {
-        countries.split(' ').any(|it| it == self.iban.country_code())
+        let own = self.iban.electronic_str().as_bytes();
+        countries.as_bytes().chunks(3).any(|it| [it[0], it[1]] == [own[0], own[1]])
     }
 
     pub(super) fn is_in_eea(&self) -> bool {

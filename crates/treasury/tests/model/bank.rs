@@ -283,26 +283,22 @@ impl Town {
         let Ok(mut earlier) = block_on(request.made_before(chain, &self.records)) else {
             return assert!(self.now.paid.contains_key(id));
         };
-        let record = if let Some((_, record)) = earlier.pop() {
-            self.see("resumed");
-            record
-        } else {
-            let list =
-                if let Rows::List(listed) = rows { Some(chain.list_as("", listed)) } else { None };
-            let plans = (&chain.list_as("", details.ids()), list.as_ref());
-            let record = match block_on(request.draft(chain, &self.records, plans, 0)) {
+        let list =
+            if let Rows::List(listed) = rows { Some(chain.list_as("", listed)) } else { None };
+        let (plans, before) =
+            ((&chain.list_as("", details.ids()), list.as_ref()), earlier.pop().map(|it| it.1));
+        let record =
+            match block_on(request.draft(chain, &self.records, plans, (before.as_ref(), 0))) {
                 Err(BankError::NobodyByBank) => {
                     return assert!(accounts.iter().all(Option::is_none));
                 }
                 drafted => drafted.unwrap(),
             };
-            let dues = if matches!(rows, Rows::Returns(_)) { [0; PEOPLE] } else { amounts };
-            self.intents.insert(
-                record.seal(),
-                Intent { dues, accounts, ids: self.now.ids.clone(), is_tampered },
-            );
-            record
-        };
+        let dues = if matches!(rows, Rows::Returns(_)) { [0; PEOPLE] } else { amounts };
+        let intent = Intent { dues, accounts, ids: self.now.ids.clone(), is_tampered };
+        if self.intents.insert(record.seal(), intent).is_some() {
+            self.see("resumed");
+        }
         if !self.now.paid.contains_key(id) && self.accepts(&record) {
             self.records.keep(&record).unwrap();
             self.put(&block_on(Payout::of(&self.now.chain, &record)).unwrap(), true);

@@ -10,12 +10,13 @@ use marrowgate_treasury::bank::{
 };
 use marrowgate_treasury::sheet::{LineSpan, Source};
 use marrowgate_treasury::{
-    Ahead, Banked, Error, Fate, Order, Part, PaymentKind, Row, SharedIds, check_new_name,
+    Ahead, Banked, Error, Fate, Order, Part, PaymentKind, ProposalId, Row, SharedIds,
+    check_new_name,
 };
 
 use super::bank_export::{parse_day, require_near};
 use super::books::Books;
-use super::desk::{Desk, SendArgs};
+use super::desk::{Desk, SendArgs, under_way};
 use super::list::{self, MAX_OVERTAKEN, OVERTAKEN};
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
@@ -234,24 +235,33 @@ impl BankArgs {
             request.made_before(fund, &records).await.context("nothing was sent")?
         {
             let (proposal, _) = fund.proposal_of(&order).await?;
-            if earlier.is_none() && fund.recorded_fate(Part::Fund, proposal).await? != Fate::Revoked
-            {
-                earlier = Some((order, record));
+            let fate = fund.recorded_fate(Part::Fund, proposal).await?;
+            if earlier.is_none() && fate != Fate::Revoked {
+                earlier = Some(Earlier {
+                    order,
+                    record,
+                    pending: (fate == Fate::Pending).then_some(proposal),
+                });
             }
         }
+        if let (Some(desk), Some(Earlier { order, .. })) = (&desk, &earlier)
+            && let Some((_, call)) =
+                Ahead::read(fund).await?.like(order).filter(|it| it.0 == *order)
+        {
+            return desk.follow_payment(under_way(*call)).await;
+        }
         if let Some(paid) = fund.payment(id).await? {
-            let is_own = earlier.is_some_and(|it| it.0 == paid.order);
+            let is_own = earlier.is_some_and(|it| it.order == paid.order);
             ensure!(is_own, "nothing was sent: {}", Error::PaidOtherwise(id.into()));
             let desk = desk
                 .with_context(|| format!("{id:?} was already paid: use a new id to pay again"))?;
             return desk.report_paid(paid).await;
         }
-        require_none_lost(books, earlier.as_ref().map(|it| &it.0), global).await?;
+        require_none_lost(books, earlier.as_ref().map(|it| &it.order), global).await?;
         if let Rows::Returns(returns) = rows {
             returns.require_open(fund).await.context("nothing was sent")?;
         }
         let draft = async || {
-            instruction.day.iter().try_for_each(|day| require_near(day))?;
             let holders = list::plan(books, path, "", details.ids(), shared).await?;
             let list = match (rows, asked.list) {
                 (Rows::List(listed), Some(path)) => {
@@ -260,18 +270,22 @@ impl BankArgs {
                 _ => None,
             };
             let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
-            request
-                .draft(fund, &records, (&holders, list.as_ref()), now_ms)
+            let (plans, before) =
+                ((&holders, list.as_ref()), earlier.as_ref().map(|it| &it.record));
+            let record = request
+                .draft(fund, &records, plans, (before, now_ms))
                 .await
-                .context("nothing was sent")
+                .context("nothing was sent")?;
+            if before.is_none_or(|it| it.seal() != record.seal()) {
+                earlier.iter().try_for_each(Earlier::require_not_pending)?;
+                instruction.day.iter().try_for_each(|day| require_near(day))?;
+            }
+            anyhow::Ok(record)
         };
-        let (mut earlier, mut overtaken) = (earlier.map(|it| it.1), 0);
+        let mut overtaken = 0;
         loop {
             let attempt = async {
-                let record = match earlier.take() {
-                    Some(record) => record,
-                    None => draft().await?,
-                };
+                let record = draft().await?;
                 let payout = Payout::of(fund, &record).await?;
                 match &desk {
                     Some(desk) => {
@@ -288,6 +302,24 @@ impl BankArgs {
                 ended => return ended,
             }
         }
+    }
+}
+
+/// What a like request has uploaded before.
+struct Earlier {
+    order: Order,
+    record: Record,
+    pending: Option<ProposalId>,
+}
+
+impl Earlier {
+    fn require_not_pending(&self) -> anyhow::Result<()> {
+        let Some(proposal) = self.pending.map(hex::encode) else { return Ok(()) };
+        bail!(
+            "nothing was sent: {:?} has been proposed, with other rows than this would have now, as after a change \
+             of the register. Check it with `treasury approve TREASURY {proposal} --dry-run`, and approve or revoke it",
+            self.order.id
+        )
     }
 }
 

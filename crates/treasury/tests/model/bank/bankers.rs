@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_treasury::bank::{Format, Fund, Instruction, Returned};
-use marrowgate_treasury::{Error, ListPlan, Listed, Order, Payee};
+use marrowgate_treasury::{Error, ListPlan, Listed, Member, Order, Payee};
 use marrowgate_types::{Amount, Params, encode};
 use quick_xml::events::Event;
 use rand::RngExt;
@@ -27,6 +27,20 @@ impl Fund for Chain {
     ) -> Result<T, Error> {
         let output = self.sandbox.view(self.treasury.fund, method, &encode(input));
         Ok(borsh::from_slice(&output.map_err(|it| Error::BadReply(it.to_string()))?).unwrap())
+    }
+
+    /// Those with seven shares pass for members of the first release.
+    async fn each_holder(
+        &self,
+        mut visit: impl FnMut(Member, Option<u64>),
+    ) -> Result<Option<u64>, Error> {
+        for member in self.members() {
+            let (_, numbers): (u64, Vec<Option<u64>>) =
+                self.view(self.treasury.fund, "numbers", vec![member.address]);
+            let number = numbers[0].filter(|_| member.shares != 7);
+            visit(member, number);
+        }
+        Ok(Some(self.summary().revision))
     }
 }
 

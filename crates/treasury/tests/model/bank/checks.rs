@@ -45,11 +45,20 @@ impl Office {
     }
 
     fn draft(&self, id: &str, rows: Rows<'_>) -> Result<Record, BankError> {
+        self.draft_after(id, rows, None)
+    }
+
+    fn draft_after(
+        &self,
+        id: &str,
+        rows: Rows<'_>,
+        earlier: Option<&Record>,
+    ) -> Result<Record, BankError> {
         let request = Request { id, rows, details: &self.details, instruction: &self.instruction };
         let list =
             if let Rows::List(listed) = rows { Some(self.chain.list_as("", listed)) } else { None };
         let plans = (&self.chain.list_as("", self.details.ids()), list.as_ref());
-        let record = block_on(request.draft(&self.chain, &self.records, plans, 0))?;
+        let record = block_on(request.draft(&self.chain, &self.records, plans, (earlier, 0)))?;
         self.records.keep(&record).map(|()| record)
     }
 
@@ -138,6 +147,12 @@ fn a_record_that_moves_money_between_rows_or_has_been_edited_is_refused() {
         block_on(verify(&office.chain, &order, &forged)),
         Err(BankError::OtherRows(_))
     ));
+
+    let rows = Rows::Dividend(Amount(2_400 * CENT), TERMS);
+    let again = [&honest, &forged]
+        .map(|it| office.draft_after("d", rows, Some(it)).unwrap().seal() == it.seal());
+    assert_eq!(again, [true, false], "a rerun takes over only the record that it would have made");
+    std::fs::write(&path, &bytes).unwrap();
 
     assert_eq!(office.records.open("d", honest.seal()).unwrap().header(), honest.header());
     std::fs::remove_file(copy).unwrap();
