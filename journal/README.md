@@ -78,6 +78,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [named-record-dates](named-record-dates.md) | How do a dividend and a ballot go by the register of an earlier day? |
 | [cash-out-payees](cash-out-payees.md) | Whom does a bank file pay, in what currency, and with whose coins? |
 | [cash-outs](cash-outs.md) | How do coins become a bank payment exactly once? |
+| [bank-payouts](bank-payouts.md) | How does a dividend reach bank accounts without any account on the chain? |
 | [checking-the-banks-file](checking-the-banks-file.md) | What must be confirmed, spelled and written before the next bank run closes? |
 | [lost-bank-runs](lost-bank-runs.md) | How is a bank run put back after a restore? |
 | [books](books.md) | Where do a treasury's books come from? |

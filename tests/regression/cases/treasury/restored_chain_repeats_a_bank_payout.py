@@ -1,6 +1,6 @@
-"""A chain is restored from a backup that is older than a dividend whose files the bank has had. Nothing may be paid
-to members until that is put back, with the amounts and the files that it had, although the shares have changed.
-With --control the backup is made after the dividend.
+"""A chain is restored from a backup that is older than a dividend whose files the bank has had. Nothing may
+be paid to members until that is put back, with the amounts and the files that it had, although the shares
+have changed. With --control the backup is made after the dividend.
 """
 
 import os
@@ -15,7 +15,8 @@ os.environ["MARROWGATE_RECORDS"] = str(WORK / "records")
 net = Operators(1)
 coop = Coop(net=net)
 details = file("details.csv", "member,name,iban\n1001,Ada,NL91ABNA0417164300\n1002,Ben,BE68539007547034\n")
-bank = ("--bank", details, "--bank-rows", 2, "--payer", "Co-op", "--iban", "DE89370400440532013000", "--new", 2)
+payer = ("--payer", "Co-op", "--iban", "DE89370400440532013000")
+bank = ("--bank", details, "--bank-rows", 2, *payer, "--new", 2)
 
 
 def files(folder: str) -> str:
