@@ -145,8 +145,8 @@ impl Link {
         for (lane, mut connection) in connections.into_iter().enumerate() {
             let pool = transport.pools.of(lane, link.guest.is_some());
             move_to(pool, &mut connection)?;
-            // Batches and proposals go to all producers at once.
-            if in_mesh && lane <= WIDE_LANE {
+            // Batches and proposals go to all producers at once, and many may catch up together.
+            if in_mesh {
                 send_evenly(connection.get_ref().0);
             }
             let (reading, writing, widening) = split_lane(connection, in_mesh && lane <= WIDE_LANE);

@@ -22,6 +22,9 @@ use crate::{Halt, HeldBatch, JobKind};
 /// How many blocks may hold batches in memory on their way to the chain. The window is wide while
 /// blocks are light, so that catching up is not paced by round trips.
 const WINDOW_BLOCKS: std::ops::RangeInclusive<u64> = 3..=16;
+/// Beyond the least, they weigh about this much, which is 12 MB of transfers. Producers who come back
+/// together would otherwise fill the others' lines with blocks that they cannot run for many seconds.
+const WINDOW_UNITS: u64 = 3_000_000;
 /// How many more may be on their way to the log.
 const LOGGING_BLOCKS: u64 = 3;
 /// A block this far below the last confirmed one gets no vote that matters, and is not synced by
@@ -41,8 +44,8 @@ pub(super) struct Execution {
     pub(super) block_queue: Stopwatch,
     log_queue: Stopwatch,
     restoring: bool,
-    /// The weight of the last block executed.
-    pub(super) last_weight: Units,
+    /// That of the latest blocks. One light block among heavy ones lowers it by only a quarter.
+    pub(super) recent_weight: Units,
     linked_height: Height,
 }
 
@@ -96,10 +99,14 @@ fn execute(
 impl Chain {
     /// Starts the work that the candidates are ready for, and lists those that lack batches.
     pub(super) fn advance(&mut self, around: &mut Around<'_>) -> Result<Vec<BlockHash>, Halt> {
-        let fitting = 3 * around.io.params.ordinary_units.0 / self.execution.last_weight.0.max(1);
+        let most_units = WINDOW_UNITS.min(3 * around.io.params.ordinary_units.0);
+        let fitting = most_units / self.execution.recent_weight.0.max(1);
         let window = fitting.clamp(*WINDOW_BLOCKS.start(), *WINDOW_BLOCKS.end());
         let confirmed = self.tree.trunk.confirmed().block;
         self.execution.linked_height = confirmed.height;
+        let latest = self.target_height();
+        let last_final = self.tree.best_final.as_ref().map_or(0, |it| it.block.height.0);
+        let finality_lags = last_final + 1 < latest.0;
         let vouches = around.io.is_producer() && self.tree.allows_vouching();
         // For each candidate that is linked to the chain, how many blocks up to it are under way, and how
         // many are not logged.
@@ -121,7 +128,9 @@ impl Chain {
             let count = before + u64::from(candidate.executed().is_none() || due);
             let is_logged = candidate.is_logged();
             under_way.insert(hash, (count, unlogged + u64::from(!is_logged)));
-            let may_vouch = vouches && before < self.sync_gap_blocks.min(MAX_VOUCHED as u64);
+            // A log that is far behind catches up ahead of the execution only if finality waits for it.
+            let is_abreast = latest.0 <= height.0 + LOGGING_BLOCKS;
+            let may_vouch = vouches && before < self.sync_gap_blocks.min(MAX_VOUCHED as u64) && (is_abreast || finality_lags);
             if before < window || may_vouch && !is_logged && unlogged < LOGGING_BLOCKS {
                 self.gather(around, hash);
                 let lacks_batches = |it: &Candidate| matches!(it.stage, Stage::Gathering(_));
@@ -205,11 +214,12 @@ impl Chain {
         let (block, batches) = (block.clone(), batches.clone());
         let Some(parent) = self.state_after(around, block.parent) else { return };
         let Some(beginnings) = self.beginnings_for(around, hash, &parent) else { return };
-        self.execution.last_weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
+        let weight: Units = batches.iter().map(|it| it.weight(around.io.params)).sum();
+        self.execution.recent_weight = weight.max(Units(self.execution.recent_weight.0 / 4 * 3));
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
         self.execution.last_plan = (block.rules >= Rules::SIXTH).then_some((hash, block.planned));
-        let (weight, head_start) = (self.execution.last_weight, self.take_head_start(&block));
+        let head_start = self.take_head_start(&block);
         let covered = head_start.as_ref().and_then(|it| it.weight).unwrap_or_default();
         let (had_parts, after) = (head_start.is_some(), block.parent);
         let most_bytes = self.checkpoints.most_backlog_bytes;

@@ -4,6 +4,7 @@ mod crowd;
 mod forewords;
 mod full_blocks;
 mod parts;
+mod returners;
 mod slow_disks;
 mod slow_processors;
 mod thin_links;
