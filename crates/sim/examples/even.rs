@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use marrowgate_replica::Update;
-use marrowgate_sim::{Checked, Cluster, Line, Processor, Setup, key};
+use marrowgate_sim::{Checked, Cluster, Costs, Line, Processor, Setup, key};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Conditions, Nonce, Params, Signature, Transaction, Units,
 };
@@ -35,6 +35,7 @@ fn main() -> Checked {
     }
     cluster.run_ms(6_000)?;
     cluster.nodes[0].updates = Some(Vec::new());
+    let costs = Costs::count(&mut cluster);
     let (chain, sender) = (cluster.committee().chain(), key("user", 0).address());
     let mut calls = (0..).map(|nonce| {
         let input = vec![7; (TRANSFERS_PER_CALL * TRANSFER_BYTES - CALL_BYTES) as usize];
@@ -56,6 +57,9 @@ fn main() -> Checked {
     let (steps_per_slot, slots) = (cluster.slot_ms() / STEP_MS, argument(5, 8));
     let (mut sent_ms, mut blocks, mut waits_ms) = (BTreeMap::new(), Vec::new(), Vec::new());
     for step in 0..(slots + 3) * steps_per_slot {
+        if step == slots * steps_per_slot {
+            println!("packets a slot to each producer: {}", costs.each(slots as usize * PRODUCERS));
+        }
         for (door, call) in
             calls.by_ref().take(per_step * usize::from(step < slots * steps_per_slot))
         {

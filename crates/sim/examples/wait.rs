@@ -6,20 +6,16 @@
 //! The silent producers are paused 2 s into the load. Every tenth producer takes up to `JOB_MS` over
 //! each job.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
+use std::collections::VecDeque;
 
-use marrowgate_consensus as consensus;
-use marrowgate_replica::{Message, Update};
-use marrowgate_sim::{Checked, Cluster, Line, Processor, Setup, key};
+use marrowgate_replica::Update;
+use marrowgate_sim::{Checked, Cluster, Costs, Line, Processor, Setup, key};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Conditions, Nonce, Signature, Transaction, Units,
 };
 
 const PRODUCERS: usize = 60;
 const STEP_MS: u64 = 2;
-const PACKET_BYTES: usize = 1_400;
 
 /// It takes as much of a link as a transfer among strangers, with some to spare.
 fn payment() -> Action {
@@ -45,18 +41,7 @@ fn main() -> Checked {
     cluster.run_ms(6_000)?;
     let door = seed as usize % 3;
     cluster.nodes[door].updates = Some(Vec::new());
-    let costs = Rc::new(RefCell::new(BTreeMap::<_, (usize, usize)>::new()));
-    let counted = costs.clone();
-    cluster.tamper = Some(Box::new(move |_, _, message| {
-        let name = match &message {
-            Message::Consensus(consensus::Message::Proposal(_)) => "proposal",
-            other => other.name(),
-        };
-        let (bytes, mut counted) = (message.packet().bytes.len(), counted.borrow_mut());
-        let cost = counted.entry(name).or_default();
-        *cost = (cost.0 + bytes.div_ceil(PACKET_BYTES), cost.1 + bytes);
-        Some(message)
-    }));
+    let costs = Costs::count(&mut cluster);
     let (chain, sender) = (cluster.committee().chain(), key("user", 0).address());
     let (began_ms, mut sent_ms) = (cluster.now_ms(), Vec::new());
     let (mut confirmed, mut waits_ms, mut blocks) = (VecDeque::new(), Vec::new(), 0);
@@ -104,9 +89,6 @@ fn main() -> Checked {
         waits_ms.len(),
         sent_ms.len()
     );
-    let each = |(name, (packets, bytes)): (_, (usize, usize))| {
-        format!("{name} {} ({} kB)", packets / blocks, bytes / blocks / 1_000)
-    };
-    println!("packets a block: {}", Vec::from_iter(costs.take().into_iter().map(each)).join(", "));
+    println!("packets a block: {}", costs.each(blocks));
     Ok(())
 }

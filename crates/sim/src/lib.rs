@@ -17,6 +17,7 @@ mod changes;
 mod check;
 mod clients;
 mod cluster;
+mod costs;
 mod counts;
 mod faults;
 mod history;
@@ -35,6 +36,7 @@ mod worker;
 pub use check::{Audit, Checked, Checker, Position, Violation};
 pub use clients::Clients;
 pub use cluster::{Cluster, Joined, Line, Node, Processor, Tamper, Weather};
+pub use costs::Costs;
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{
