@@ -35,6 +35,13 @@ It is stopped for 8 s. The build is the optimised one for tests, and each line i
 
 The threads that votes pass through were queued for 7 to 48 ms of each second throughout.
 
+Both builds caught up on 2 cores. The trial's standstill came only with one core, which other programs shared:
+
+| One core | Blocks behind, 4; 8; 12; 16 s after the stop | Blocks on a core meanwhile, ms of each second | Reads a second meanwhile |
+| --- | --- | --- | --- |
+| before | 3; 3; 3; 3 | 226 to 303 | 23 to 37 |
+| now | 3; 1; **0**; 0 | 362 to 419 | 4 to 15 |
+
 **A wrong guess** was that pauses would be enough. They stop new work from being begun, but each of these reads takes 18 ms, and eight go on through a short pause.
 
 ## What it cannot do

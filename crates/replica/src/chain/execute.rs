@@ -130,7 +130,9 @@ impl Chain {
             under_way.insert(hash, (count, unlogged + u64::from(!is_logged)));
             // A log that is far behind catches up ahead of the execution only if finality waits for it.
             let is_abreast = latest.0 <= height.0 + LOGGING_BLOCKS;
-            let may_vouch = vouches && before < self.sync_gap_blocks.min(MAX_VOUCHED as u64) && (is_abreast || finality_lags);
+            let may_vouch = vouches
+                && before < self.sync_gap_blocks.min(MAX_VOUCHED as u64)
+                && (is_abreast || finality_lags);
             if before < window || may_vouch && !is_logged && unlogged < LOGGING_BLOCKS {
                 self.gather(around, hash);
                 let lacks_batches = |it: &Candidate| matches!(it.stage, Stage::Gathering(_));
