@@ -242,7 +242,7 @@ impl Store {
         let absent = links.iter().zip(&mut nodes).filter(|(_, node)| node.is_none());
         let absent = Vec::from_iter(absent.filter_map(|(link, node)| Some((link.cell()?, node))));
         let packs = &self.0.packs;
-        if absent.len() > 1 && packs.outgrow_memory() {
+        if absent.len() > 1 && packs.may_be_cold() {
             absent.iter().for_each(|(cell, _)| packs.ask_for(cell.known_hash()));
         }
         let read = Vec::from_iter(absent.into_iter().filter_map(|(cell, node)| {

@@ -30,9 +30,9 @@ struct Sweep<'a> {
 }
 
 impl Tree {
-    /// Starts [`Self::warm_up`] on a thread of its own, if the packs are larger than the system's file cache.
+    /// Starts [`Self::warm_up`] on a thread of its own, if the system's file cache may not hold the packs.
     pub fn warm_up_aside(&self) {
-        if self.store().0.packs.outgrow_memory() {
+        if self.store().0.packs.may_be_cold() {
             let tree = self.clone();
             fork::aside("warm-up", move || tree.warm_up());
         }

@@ -1,6 +1,6 @@
 //! Asking the system for parts of the packs before they are read. No result depends on it.
 
-use std::ops::Range;
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use marrowgate_disk::RecordReader;
 use marrowgate_types::Hash;
@@ -40,6 +40,12 @@ impl Streak {
 }
 
 impl Packs {
+    /// Whether many reads may have to wait for the disk. A busy node leaves the system's file cache
+    /// only about half of the most that it can have.
+    pub(crate) fn may_be_cold(&self) -> bool {
+        self.bytes.load(Relaxed) > self.options.file_cache_bytes / 2
+    }
+
     /// Where the chunk `hash` probably begins.
     pub(crate) fn stretch_of(&self, hash: Hash) -> Option<Stretch> {
         let entry = *self.index.find(Tag::of(hash)).first()?;

@@ -1,6 +1,7 @@
 //! A warm-up leaves in memory what blocks will read, as far as the cache has room.
 
 use std::sync::Arc;
+use std::{thread, time::Duration};
 
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_state::{Options, Store, Tree, Value, from_memory};
@@ -76,4 +77,16 @@ fn a_warm_up_ends_when_the_cache_is_full_and_passes_over_damage() {
     let [accounts, ..] = warmed(&store);
     assert!((ROWS / 2..ROWS).contains(&rows_in_memory(&accounts)));
     assert!(store.take_damage().is_none());
+}
+
+#[test]
+fn a_warm_up_runs_aside_where_the_packs_outgrow_memory() {
+    let store = open(&scattered(), CACHE_BYTES);
+    let root = store.open(store.roots()[0]).unwrap();
+    let accounts = root.get(b"").unwrap().unwrap().tree(0).unwrap();
+    root.warm_up_aside();
+    assert!((0..600).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        rows_in_memory(&accounts) == ROWS
+    }));
 }
