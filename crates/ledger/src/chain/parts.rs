@@ -14,6 +14,10 @@ use crate::engine::procedures::note_halt;
 use crate::engine::scheduler::{room, shares};
 use crate::{Begun, Outcome, Result, State};
 
+/// A block of more transactions changes most buckets in each of its parts. Writing them once saves the
+/// processor, which limits such a load.
+const MOST_HASHED_AHEAD: usize = 50_000;
+
 /// A block that has applied its first transactions.
 pub struct Parts {
     block: Block,
@@ -46,7 +50,10 @@ impl Parts {
         let part = self.block.in_order(part);
         self.apply(&part)?;
         self.applied.extend(part.iter().map(|it| it.id()));
-        self.block.world.hash_ahead()
+        if self.applied.len() <= MOST_HASHED_AHEAD {
+            self.block.world.hash_ahead()?;
+        }
+        Ok(())
     }
 
     /// Applies the rest of `all` the block's transactions, which begin with those that were added. It gives
