@@ -24,7 +24,7 @@ The hard part is that a transaction's result can depend on later ones.
 | Make the cuts a part of the block | Not built. It could not differ from a replay, but it changes the block's format, and a late cancel would lose to its target. |
 | Have the leader announce a bound on the weight, as the prototype did | Not built. The replayed test is exact, and needs no guess. |
 | Keep the state after each part, and go back to the last that was right | Not built. Each kept state makes the next part copy what it changes. |
-| Shorter slots instead | Measured below. They are no rival, since the two gains add up. |
+| Shorter slots instead | Measured below. On one machine the two gains add up, and on 60 short slots lose. |
 
 A leader names at most three quarters of the capacity, and gives no kind of batch more than its share. So a quarter stays open for late authors and reserved calls, and a full block still runs that quarter after its proposal.
 
@@ -40,7 +40,7 @@ These are `scenarios/quick`, with one test build and the same with its cuts at t
 | `day` | 500 ms | 618; 638 | 575; 622 | 66 to 17 | 66 to 91 |
 | `voters` | 500 ms | 671; 685 | 621; 633 | 64 to 5 | 64 to 100 |
 
-So parts cost 10 to 55% more execution, and the most in short slots. Short slots alone gain far more, but cost four times the votes, which are what is dear among 60.
+So parts cost 10 to 55% more execution, and the most in short slots. Here short slots alone gain far more, but they cost four times the votes.
 In `day`, two blocks of the surge's thirty were run again, and they made its worst 10 s. A cancel that ended a computation was then still a cause of that. It no longer is, which was not timed.
 
 In the simulator, 60 producers on ordinary links had 20,000 transfers a second, with blocks that took 600 ms to run. A block was final 210 ms after its slot began, and not 800. The p99 fell from 2,850 to 2,260 ms.
@@ -49,7 +49,21 @@ Cuts at 60, 75, 89 and 97% of the slot gave the same as those at 55, 70, 85 and 
 On 60 real machines, nearly every block of the steady surge was streamed. Parts took 540 to 790 ms, and **176 to 224 ms were left after the proposal, which misses the required 100**. Those threads waited longer for a core than they ran.
 When a block and its successor's steps took most of a slot, no time was left for parts, and streaming stopped for about six blocks until capacity had fallen.
 
-PEAK
+The same machines with slots of 500 ms had a p99 of 105 s, against 15 s with slots of 2 s. A round of the surge took about 750 ms, so capacity was cut and senders were refused. Shorter slots are only a parameter, so there is no code of theirs to keep.
+
+### At the peak rate
+
+`quick peak` offers one producer more transfers than it can check. These are single runs under a load of 25 to 110, and only neighbouring rows with one letter compare.
+
+| | Parts | Final a second | p99, s |
+| --- | --- | --- | --- |
+| a | none | 127,000 | 4.7 |
+| a | each writes and hashes the trees | 92,000 | 15.6 |
+| b | none | 99,500 | 7.1 |
+| b | **none is hashed beyond a block's first 50,000 transactions** | 99,100 | 9.3 |
+| b | the same, and signature checks leave a core to each part | 80,900 | 10.2 |
+
+A part of 100,000 transfers among 400,000 accounts changes nearly every bucket, so each part paid for a whole commit. Such a block is now applied ahead, and written once.
 
 ## What went wrong
 
@@ -60,6 +74,7 @@ So a leader that was late during a dividend proposed an invalid block, and lost 
 
 A property test splits random blocks of transfers, calls, repeats, cancels and namesakes. The parts must give the whole's root and receipts or nothing, and must give them if there is effort to spare and no cancel or namesake.
 Once, every block of the ledger's 333 tests was also run in up to seven parts. Of those with several transactions, 40,442 gave the same, 501 gave nothing, and none differed.
+Each of the three checks was removed, and its test then failed.
 480 simulator seeds passed with every block streamed, however light. Directed stories have false parts, a leader that dies after its parts, and a part from another producer.
 
 A stranger can still have every block run twice, by cancelling its own transaction or paying a namesake. The wait is then what it was without parts. The parts' time does not count against capacity then.
