@@ -73,7 +73,7 @@ So a leader that was late during a dividend proposed an invalid block, and lost 
 ## The checks
 
 A property test splits random blocks of transfers, calls, repeats, cancels and namesakes. The parts must give the whole's root and receipts or nothing, and must give them if there is effort to spare and no cancel or namesake.
-Once, every block of the ledger's 333 tests was also run in up to seven parts. Of those with several transactions, 40,442 gave the same, 501 gave nothing, and none differed.
+Once, every block of the ledger's 342 tests was also run in up to seven parts. Of those with several transactions, over 73,000 gave the same, about 550 gave nothing, and none differed.
 Each of the three checks was removed, and its test then failed.
 480 simulator seeds passed with every block streamed, however light. Directed stories have false parts, a leader that dies after its parts, and a part from another producer.
 
