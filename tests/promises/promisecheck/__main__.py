@@ -63,6 +63,10 @@ SHOULD_REACH = (
     "transactions that only an undone block held",
     "cancels through another node",
     "reserved payouts beside a higher tip",
+    "long token payouts",
+    "long token payouts that failed",
+    "token transfers during a payout",
+    "token transfers that failed",
     "sponsored fees",
     "fees beyond an allowance",
     "transactions that a block denied",
@@ -103,6 +107,7 @@ def arguments() -> argparse.Namespace:
     devnet.add_argument("--faults", nargs="+", choices=ALL_KINDS + DISASTERS, metavar="KIND")
     devnet.add_argument("--isolated", action="store_true", help="as root: cut power and links too")
     devnet.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin on release 0.3.0")
+    devnet.add_argument("--roll-from", type=Path, metavar="BINARY", help="begin on release 0.5.0")
     devnet.add_argument("--restore", action="store_true", help="at last, go back to a continuous backup")
     attach = commands.add_parser("attach", parents=[run], help="record and check nodes that others run")
     attach.add_argument("--api", nargs="+", required=True, metavar="URL")
@@ -145,9 +150,10 @@ def run(args: argparse.Namespace) -> None:
     args.out.mkdir(parents=True)
     load = Load(args.rate, args.members, args.probes, args.waiting, args.voters, args.mistakes)
     program = args.marrowgate.resolve()
+    rolled = args.roll_from.resolve() if args.command == "devnet" and args.roll_from else None
 
     def plan(nodes: Nodes) -> Plan:
-        return Plan(nodes, program, args.out, args.duration, args.seed, load)
+        return Plan(nodes, rolled or program, args.out, args.duration, args.seed, load)
 
     with contextlib.closing(Writer(args.out / RECORD)) as writer:
         if args.command == "attach":
@@ -161,15 +167,16 @@ def run(args: argparse.Namespace) -> None:
             # With hosts the homes are only written, and so can still move to a disk without being copies.
             hosts = ",".join(["127.0.0.1"] * (int(args.producers) + FOLLOWERS))
             options += ["--hosts", hosts, "--base-port", "7400"]
-        first = args.upgrade_from.resolve() if args.upgrade_from else program
+        first = args.upgrade_from.resolve() if args.upgrade_from else rolled or program
         devnet = Devnet(
-            first, found(first, args.out / "net", options), writer, args.isolated, first != program
+            first, found(first, args.out / "net", options), writer, args.isolated, bool(args.upgrade_from)
         )
         upgrade = Upgrade(first, partial(devnet.upgrade, program)) if args.upgrade_from else None
         try:
             faults = Faults(
                 devnet, args.faults or (ISOLATED_DECK if args.isolated else KINDS), args.doomed, args.seed
             )
+            faults.new_release = program if rolled else None
             nodes = Nodes(devnet.urls, devnet.key, faults.doomed, [devnet.spared], alone=True)
             if args.restore:
                 devnet.send_backup()

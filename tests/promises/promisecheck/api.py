@@ -15,6 +15,17 @@ class Transfer(Struct, tag="transfer", omit_defaults=True):
     memo: str | None = None
 
 
+class TransferToken(Struct, tag="transfer_token"):
+    to: str
+    token: str
+    amount: str
+
+
+class Tokens(Struct):
+    token: str
+    amount: str
+
+
 class Deploy(Struct, tag="deploy", omit_defaults=True):
     code: str
     reads: list[str]
@@ -29,6 +40,7 @@ class Call(Struct, tag="call", omit_defaults=True):
     max_units: int
     tip: str
     max_memory_mib: int | None = None
+    tokens: Tokens | None = None
 
 
 class Upgrade(Call, tag="upgrade", kw_only=True):
@@ -49,7 +61,7 @@ class Cancel(Struct, tag="cancel"):
     nonce: int
 
 
-Action = Transfer | Deploy | Call | Upgrade | Cancel | Keys | Guard
+Action = Transfer | TransferToken | Deploy | Call | Upgrade | Cancel | Keys | Guard
 
 
 class Basis(Struct):
@@ -141,6 +153,7 @@ class Chain(Struct):
     producers: list[Seat]
     final_quorum: int
     changes: list[Change]
+    rules: int = 0
 
 
 class Summary(Struct):
@@ -235,6 +248,15 @@ class Account(Struct):
     address: str
     balance: str
     locked: bool
+    stale: bool = False
+
+
+class TokenAmount(Struct):
+    """A token's supply, or one holder's balance."""
+
+    height: int
+    supply: str | None = None
+    balance: str | None = None
     stale: bool = False
 
 

@@ -168,6 +168,11 @@ class Client:
         if reply := await self.request(node, f"/v1/balances?at={at}", api.Balances, body):
             self.add(rec.BalancesRead(node, asked, now(), at, addresses, reply))
 
+    async def token(self, node: int, at: api.Level, token: str, holder: str | None) -> None:
+        asked, path = now(), f"/v1/tokens/{token}" + (f"/accounts/{holder}" if holder else "")
+        if reply := await self.found(node, f"{path}?at={at}", api.TokenAmount):
+            self.add(rec.TokenRead(node, asked, now(), at, token, holder, reply))
+
     async def probe(self, node: int, at: api.Level, probe: str) -> None:
         asked, body = now(), {"method": "read", "input": ""}
         if reply := await self.found(node, f"/v1/contracts/{probe}/view?at={at}", api.View, body):

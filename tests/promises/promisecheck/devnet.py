@@ -72,6 +72,8 @@ class Devnet:
             for home in self.homes:
                 machines.move_to_a_disk(home)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.programs: dict[int, Path] = {}
+        """Those of the nodes that have been given another release."""
         self.wrong_clock: dict[int, int] = {}
         self.backup: Path | None = None
         self.start([*self.nodes, self.spared])
@@ -114,7 +116,8 @@ class Devnet:
     def start(self, nodes: list[int], *options: str) -> None:
         for node in nodes:
             with self.homes[node].with_suffix(".log").open("ab") as log:
-                command: list[str | Path] = [self.program, "node", "--home", self.homes[node], *options]
+                program = self.programs.get(node, self.program)
+                command: list[str | Path] = [program, "node", "--home", self.homes[node], *options]
                 command += [] if self.is_old else ["--marks", marks(self.homes[node])]
                 group = machines.FIRST_GROUP + node if self.isolated else None
                 env = with_clock(self.wrong_clock[node]) if node in self.wrong_clock else None

@@ -8,11 +8,12 @@ import asyncio
 import random
 import shutil
 import signal
+import time
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
-from . import crowd, disks, machines
+from . import api, crowd, disks, machines
 from .client import now
 from .devnet import Devnet
 from .operators import Operators
@@ -25,12 +26,21 @@ KINDS = (
     *("wipe", "old disk", "backup", "live copy", "snapshot", "split backup", "split snapshot"),
     *("clean stop", "lost disk", "flipped bits", "spoilt pages"),
 )
-EXTRA_KINDS = ("wrong clock", "failed writes", "overload", "new producer", "new price")
+EXTRA_KINDS = (
+    "wrong clock",
+    "failed writes",
+    "overload",
+    "new producer",
+    "new price",
+    "slowed",
+    "kill leader",
+)
 """These are dealt only if they are named or the run is isolated, and the first needs libfaketime."""
 ISOLATED_KINDS = ("power cut", "power cut half", "power cut all", "cut off", "partition half")
 DISASTERS = ("emergency restart",)
 """This is dealt only if it is named, and once. It needs an isolated run with five producers or more."""
 STARVED_S, FED_S = 0.29, 0.01
+SLOWED_TURNS = 40
 LONG_PAUSE_S = 7
 """Over twice the window of a node with blocks of up to a second."""
 HEALTH_S = 30
@@ -39,6 +49,7 @@ HEALTH_S = 30
 class Faults:
     orphans: Orphans
     restoration: Restoration | None = None
+    new_release: Path | None = None
 
     def __init__(self, net: Devnet, kinds: Sequence[str], doomed: int, seed: int) -> None:
         self.net, self.kinds, self.add, self.rng = net, kinds, net.writer.add, random.Random(seed)
@@ -52,11 +63,15 @@ class Faults:
         An isolated run goes on until each has.
         """
         net, end, self.orphans = self.net, now() + duration, orphans
+        orphans.workload.has_old_commands = self.new_release is not None
         await asyncio.sleep(1)
         net.kill(self.doomed)
         for node in self.doomed:
             await asyncio.to_thread(disks.copy, net.data(node), self.folder(node, "old"))
         net.start(self.doomed)
+        if self.new_release:
+            await self.roll(self.new_release)
+            end = now() + duration
         deck: list[str] = []
         owed = len(self.kinds) * net.isolated
         while now() < end or owed > 0:
@@ -91,6 +106,10 @@ class Faults:
         if kind == "emergency restart":
             lasting = [node for node in self.net.producers if node not in self.doomed]
             return [] if self.has_restarted else rng.sample(lasting, (len(self.net.producers) - 1) // 2)
+        if kind == "slowed":
+            return rng.sample(self.net.producers, (len(self.net.producers) + 2) // 3)
+        if kind == "kill leader":
+            return []
         if kind == "long pause":
             return [rng.choice(self.net.producers), rng.choice(nodes[-2:])]
         return (
@@ -101,7 +120,9 @@ class Faults:
 
     async def cause(self, kind: str) -> None:
         net, nodes, outage = self.net, self.victims(kind), self.rng.uniform(0.1, 3)
-        if kind in ("long pause", "backup", "overload", "new producer", "new price", *DISASTERS):
+        if kind == "kill leader":
+            nodes = [await self.next_leader()]
+        if kind in ("long pause", "slowed", "backup", "overload", "new producer", "new price", *DISASTERS):
             await self.calm()
         self.add(Fault(now(), kind, nodes))
         if "pause" in kind:
@@ -116,6 +137,8 @@ class Faults:
             net.partition([])
         elif kind == "overload":
             await self.overload(nodes)
+        elif kind == "slowed":
+            await self.slow_down(nodes[0], nodes[1:])
         elif kind.startswith("new "):
             await self.change(kind)
         elif kind == "emergency restart":
@@ -146,12 +169,63 @@ class Faults:
         """While the crowd comes, the nodes run for only a thirtieth of the time."""
         surge = asyncio.create_task(crowd.surge(self.orphans.workload))
         while not surge.done():
-            self.net.signal(nodes, signal.SIGSTOP)
-            await asyncio.sleep(STARVED_S)
-            self.net.signal(nodes, signal.SIGCONT)
-            await asyncio.sleep(FED_S)
+            await self.starve(nodes)
         await surge
         await crowd.await_relief(self.orphans.workload)
+
+    async def starve(self, nodes: list[int]) -> None:
+        self.net.signal(nodes, signal.SIGSTOP)
+        await asyncio.sleep(STARVED_S)
+        self.net.signal(nodes, signal.SIGCONT)
+        await asyncio.sleep(FED_S)
+
+    async def slow_down(self, laggard: int, others: list[int]) -> None:
+        """The laggard falls behind, and then finality needs it. At last it dies with what it has not run."""
+        for turn in range(SLOWED_TURNS):
+            if turn == SLOWED_TURNS // 2:
+                self.net.kill(others)
+            await self.starve([laggard])
+        self.net.kill([laggard])
+        await self.tamper("power cut" if self.net.isolated else "kill", [laggard])
+        self.net.start([laggard, *others])
+
+    async def next_leader(self) -> int:
+        """Returns late in a slot, when the next leader is naming its block's parts or has just proposed."""
+        net, client = self.net, self.orphans.client
+
+        async def newest(_: int) -> api.Block | None:
+            return await client.found(net.spared, f"/v1/blocks/{client.highest}", api.Block)
+
+        block, slot_ms = (
+            await self.orphans.sender.from_any(newest),
+            self.orphans.workload.params.block_time_ms,
+        )
+        slots = int(time.time() * 1000 - block.time) // slot_ms + 2
+        await asyncio.sleep(
+            (block.time + (slots - self.rng.uniform(-0.1, 0.45)) * slot_ms) / 1000 - time.time()
+        )
+        return net.producers[(block.producer + slots) % len(net.producers)]
+
+    async def roll(self, new: Path) -> None:
+        """Installs the new release node by node among faults, with some going back, and moves the rules."""
+        net, old = self.net, self.net.program
+        order = self.rng.sample([*net.nodes, net.spared], len(net.homes))
+        order.sort(key=lambda node: node == net.spared)
+        half, returners = order[: len(order) // 2], order[:2]
+        steps = [(it, new) for it in half] + [(it, old) for it in returners]
+        for node, program in steps + [(it, new) for it in order if it not in half or it in returners]:
+            await self.calm()
+            self.add(Fault(now(), "other release", [node]))
+            if trouble := await asyncio.to_thread(net.stop_cleanly, node):
+                self.add(Trouble(node, trouble))
+            net.programs[node] = program
+            net.start([node])
+            await self.calm()
+            await self.cause(self.rng.choice(("kill", "pause", "kill leader", "kill half")))
+        net.program = new
+        await self.calm()
+        await self.change("new rules")
+        await self.orphans.workload.take_new_commands(new)
 
     async def change(self, kind: str) -> None:
         net, operators = self.net, Operators(self.net, self.orphans.workload.commands)
@@ -162,6 +236,8 @@ class Faults:
 
         if kind == "new price":
             await operators.raise_price(fault)
+        elif kind == "new rules":
+            await operators.decide(["--rules", "6"], {"rules": {"rules": 6}}, fault)
         elif not self.has_new_producer:
             self.has_new_producer = True
             leaver = self.rng.choice([node for node in net.producers if node not in self.doomed])

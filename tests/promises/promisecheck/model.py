@@ -5,41 +5,24 @@ result, fee and balance for itself. It notes where a block departs from it, unde
 """
 
 import json
-from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
-from typing import Generic, TypeVar
 
 from . import abi, api
 from .accounts import Accounts
+from .history import History
 from .probe import FIRST_RUN_ROUNDS, SPREAD_PAGES, Work, code_hash, relayed
 from .record import UNLIMITED, Archived, ChainRead, Lookup, Record, Signed, Simulated, Treasury
+from .tokens import METHODS, TOKENS, Payout, Tokens
 from .treasury import APPROVALS, REPEATED, Books, Cancel, Effect, Halts, Proposal, Register, Role, Run
 from .turns import Turns
 from .undone import without_undone_answers
 from .wire import contract_address, u64, u128
 
-V = TypeVar("V")
 FREE_LOSER_BYTES = 512
 NONCE_WORD_UNITS = NEW_ROW_UNITS = 12
 KEYS, UPGRADES = "only_an_accounts_keys_act_for_it", "upgrades_land_whole_and_once"
 CALLEES, MEMORY = "callees_land_with_their_caller", "calls_have_the_memory_they_state"
-
-
-class History(Generic[V]):
-    """The value of each key after each block."""
-
-    def __init__(self, initial: V) -> None:
-        self.initial = initial
-        self.changes: dict[str, list[tuple[int, V]]] = defaultdict(list)
-
-    def set(self, key: str, height: int, value: V) -> None:
-        self.changes[key].append((height, value))
-
-    def at(self, key: str, height: int) -> V:
-        changes = self.changes.get(key, [])
-        index = bisect_right(changes, height, key=lambda change: change[0])
-        return changes[index - 1][1] if index else self.initial
 
 
 @dataclass
@@ -63,6 +46,8 @@ class Life:
     """What a probe must return."""
     effect: Effect | None = None
     """What a treasury must do."""
+    payout: Payout | None = None
+    """What an issuer must do."""
     cancelled: bool = False
     is_withdrawn: bool = False
     """Whether this is an upgrade whose approval has ended while it waited."""
@@ -106,6 +91,7 @@ class Model:
             (cost_key(entry.call), entry.call.max_units): entry.reply.units for entry in record.all(Simulated)
         }
         self.balances = History(0)
+        self.tokens = Tokens()
         self.locked = History(False)
         self.probes = History((0, 0))
         self.statuses: History[api.TxStatus] = History("pending")
@@ -382,6 +368,11 @@ class Model:
                 self.credit(sender, -int(action.amount))
                 self.credit(action.to, int(action.amount))
                 self.reached["deposits under a lock"] += self.locked.at(action.to, self.height)
+        elif isinstance(action, api.TransferToken):
+            has_paid = life.paid == life.size_units * self.price
+            succeeds = succeeds and has_paid and self.tokens.transfer(self.height, sender, action)
+            self.reached["token transfers" if succeeds else "token transfers that failed"] += 1
+            self.reached["token transfers during a payout"] += self.locked.at(action.token, self.height)
         elif isinstance(action, api.Deploy) and action.upgradable:
             self.codes[contract_address(transaction)] = action.code
         elif isinstance(action, api.Cancel):
@@ -403,6 +394,7 @@ class Model:
         if life.status == "pending":
             life.reserved = int(call.value) + call.max_units * (self.price + int(call.tip))
             self.credit(transaction.sender, -life.reserved)
+            self.tokens.attach(self.height, transaction.sender, call)
             if call.contract in self.roles:
                 life.cancels_when_held = self.books_at(call.contract, self.height).cancels
         if outcome.status == "waiting":
@@ -474,7 +466,9 @@ class Model:
             )
         elif head := contract.ahead_of(id, contract.line.get(id, self.is_boards(life, call))):
             self.depart("lines_keep_their_order", id, f"ran ahead of {head}")
-        if call.contract in self.roles:
+        if call.method in METHODS:
+            life.payout = self.tokens.begin(self.height, call)
+        elif call.contract in self.roles:
             books, held_ms = self.books_at(call.contract, self.height), self.blocks[life.held].block.time
             caller, role = life.signed.transaction.sender, self.roles[call.contract][1]
             args = abi.decode_input(self.interface(call.contract), call.method, call.input)
@@ -511,6 +505,11 @@ class Model:
         if call.contract in self.codes:
             (succeeds, check), cost = self.judge_wide(sender, call), None
             succeeds &= not life.is_withdrawn
+        elif call.method in METHODS:
+            succeeds, check = not stopped and life.payout is not None, TOKENS
+            self.tokens.land(self.height, sender, call, life.payout if succeeds else None)
+            is_long = life.started is not None and life.started < self.height
+            self.reached["long token payouts" + " that failed" * (not succeeds)] += is_long
         elif stopped or not effect:
             succeeds, check = not (stopped or Work.decode(call.input).fails), "calls_match_one_piece"
         else:
@@ -566,6 +565,9 @@ class Model:
         ]
 
     def run_probe(self, life: Life, call: api.Call) -> list[tuple[str, int]]:
+        if life.payout:
+            life.output = life.payout.output
+            return []
         work, id = Work.decode(call.input), life.signed.id
         if isinstance(call, api.Upgrade):
             self.codes[call.contract] = call.code

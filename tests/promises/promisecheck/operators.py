@@ -18,7 +18,8 @@ NOTICE_S = 90
 
 class Operators:
     def __init__(self, net: Devnet, commands: Commands) -> None:
-        self.net, self.commands, self.sender, self.client = net, commands, commands.sender, commands.client
+        self.net, self.sender, self.client = net, commands.sender, commands.client
+        self.commands = Commands(commands.sender, net.program, commands.folder, commands.key)
 
     async def chain(self, wanted: Callable[[api.Chain], bool] = lambda _: True) -> api.Chain:
         async def ask(_: int) -> api.Chain | None:

@@ -15,8 +15,8 @@ FIRST_RUN_ROUNDS = 100_000
 """More than a first run has units for."""
 
 
-def probe_code() -> str:
-    return wasmtime.wat2wasm(Path(__file__).with_name("probe.wat").read_text()).hex()
+def probe_code(name: str = "probe") -> str:
+    return wasmtime.wat2wasm(Path(__file__).with_name(f"{name}.wat").read_text()).hex()
 
 
 def wide_code(version: int, is_callable: bool) -> str:

@@ -339,6 +339,14 @@ class BalancesRead(Exchange):
     reply: api.Balances
 
 
+class TokenRead(Exchange):
+    at: api.Level
+    token: str
+    holder: str | None
+    """None for the supply."""
+    reply: api.TokenAmount
+
+
 class ProbeRead(Exchange):
     at: api.Level
     probe: str
@@ -394,7 +402,7 @@ class VotesRead(Exchange):
     reply: api.DoubleVotes
 
 
-StateRead = AccountRead | BalancesRead | ProbeRead | ViewRead | ProofRead
+StateRead = AccountRead | BalancesRead | TokenRead | ProbeRead | ViewRead | ProofRead
 TransactionRead = Lookup | NonceRead | OutcomesRead
 Reply = (
     Down

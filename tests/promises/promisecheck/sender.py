@@ -73,7 +73,9 @@ class Sender:
 
         async def ask(node: int) -> api.OrderTerms | None:
             try:
-                reply = await self.client.request(node, "/v1/basis?at=final", api.OrderTerms, request)
+                reply = await self.client.request(
+                    node, "/v1/basis?at=final", api.OrderTerms, request, may_lack=True
+                )
             except NotFound:
                 return api.OrderTerms(since, None, None)
             return reply if reply and reply.height >= since else None

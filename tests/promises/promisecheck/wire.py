@@ -9,7 +9,19 @@ from typing import Any
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from .api import Action, Basis, Call, Cancel, Deploy, Guard, Keys, Transaction, Transfer, Upgrade
+from .api import (
+    Action,
+    Basis,
+    Call,
+    Cancel,
+    Deploy,
+    Guard,
+    Keys,
+    Transaction,
+    Transfer,
+    TransferToken,
+    Upgrade,
+)
 from .record import Signed
 
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
@@ -96,6 +108,8 @@ def encode(action: Action) -> bytes:
         case Transfer():
             fields = raw_address(action.to) + u128(action.amount)
             return b"\0" + fields if action.memo is None else b"\x10" + fields + sized(action.memo.encode())
+        case TransferToken():
+            return b"\x40" + raw_address(action.to) + raw_address(action.token) + u128(action.amount) + b"\0"
         case Deploy():
             reads = u32(len(action.reads)) + b"".join(map(raw_address, action.reads))
             return (b"\x30" if action.upgradable else b"\1") + sized(bytes.fromhex(action.code)) + reads
@@ -107,6 +121,9 @@ def encode(action: Action) -> bytes:
             if isinstance(action, Upgrade):
                 code = bytes.fromhex(action.replaces) + sized(bytes.fromhex(action.code))
                 return b"\x31" + fields + code + bytes([bool(memory)]) + memory
+            if tokens := action.tokens:
+                attached = raw_address(tokens.token) + u128(tokens.amount)
+                return b"\x41" + fields + attached + bytes([bool(memory)]) + memory
             return (b"\x32" if memory else b"\2") + fields + memory
         case Cancel():
             return b"\3" + u64(action.nonce)

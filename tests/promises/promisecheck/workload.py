@@ -19,6 +19,7 @@ from .clerks import Clerks
 from .commands import Commands
 from .cooperative import Cooperative
 from .holders import Holders
+from .issuers import Issuers
 from .probe import Work, probe_code
 from .record import UNLIMITED, Member, Signed, Treasury
 from .society import Society
@@ -50,6 +51,7 @@ class Load:
 
 class Workload:
     treasury: Treasury
+    has_old_commands = False
     orphanage: str
     """A probe that is locked only while a node is being lost."""
 
@@ -73,6 +75,7 @@ class Workload:
         self.holders = Holders(self.societies[1], load.mistakes)
         # A call that touches many pages is ranked at a part of its tip, which must still be the highest.
         self.authors = Authors(self.sender, self.funder, self.keys, 10 * tip)
+        self.issuers = Issuers(self.sender, self.keys, self.poor, tip)
         self.probes: list[str] = []
         self.costs: dict[tuple[int, bool], int] = {}
         self.calls: list[str] = []
@@ -134,6 +137,10 @@ class Workload:
         for _ in range(2):
             # The first may still be in a block that the old release proposed.
             await sender.settle([self.keys[0].sign(self.transfer())])
+        await self.take_new_commands(program)
+
+    async def take_new_commands(self, program: Path) -> None:
+        self.commands.program, self.has_old_commands = program, False
         for treasury in (self.treasury, *(society.treasury for society in self.societies)):
             treasury.interfaces = {it: await self.commands.interface(it) for it in treasury.interfaces}
 
@@ -188,16 +195,21 @@ class Workload:
     def stories(self) -> list[Activity]:
         """Each ends by itself, and can then be told again."""
         first, second, third = self.cooperatives
+        by_command: list[Activity] = [self.clerks.quarter, first.payouts, second.cash_outs, third.election]
+        by_command += [each.mistakes for each in self.staffed]
         return [
             *(
                 self.societies[0].payments,
                 self.societies[1].ballots,
                 self.holders.lifetime,
                 self.authors.release,
+                self.issuers.payday,
             ),
-            *(self.clerks.quarter, first.payouts, second.cash_outs, third.election),
-            *(each.mistakes for each in self.staffed),
+            *(partial(self.by_todays_commands, story) for story in by_command),
         ]
+
+    async def by_todays_commands(self, story: Activity) -> None:
+        await (asyncio.sleep(1) if self.has_old_commands else story())
 
     async def transfers(self, tasks: asyncio.TaskGroup) -> None:
         """Open loop. Each batch is tried once, a fifth of them on three nodes, and some again much later."""

@@ -11,6 +11,7 @@ import fault_bugs  # noqa: F401
 import feature_bugs  # noqa: F401
 import ledger_bugs  # noqa: F401
 import pytest
+import token_bugs  # noqa: F401
 import treasury_bugs  # noqa: F401
 from planting import BUGS, Bug
 
@@ -20,7 +21,7 @@ from promisecheck.model import Model
 
 RECORDS = {
     name: lzma.decompress(Path(__file__).with_name(f"{name}.jsonl.xz").read_bytes()).splitlines(keepends=True)
-    for name in ("good", "faults", "features")
+    for name in ("good", "faults", "features", "tokens")
 }
 
 

@@ -1,6 +1,6 @@
 """One named check for each promise in PROMISES.md. Importing a module here adds its checks to the list."""
 
-from . import changes, cooperatives, faults, finality, ledger, members, shares, statuses, treasuries
+from . import changes, cooperatives, faults, finality, ledger, members, shares, statuses, tokens, treasuries
 from .registry import CHECKS, violations
 
 __all__ = [
@@ -13,6 +13,7 @@ __all__ = [
     "members",
     "shares",
     "statuses",
+    "tokens",
     "treasuries",
     "violations",
 ]

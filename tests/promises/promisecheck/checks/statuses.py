@@ -65,6 +65,7 @@ def refusals_have_cause(model: Model) -> Evidence:
             unfunded = transaction.sender != model.setup.funder and not model.balances.at(
                 transaction.sender, seen
             )
+            unfunded |= model.tokens.lacks(seen, transaction)
             possible = {
                 None: True,
                 "busy": True,
