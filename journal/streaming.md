@@ -16,7 +16,7 @@ The hard part is that a transaction's result can depend on later ones.
 | --- | --- |
 | A cancel runs before its target | The whole block's order must begin with the order that was run. |
 | Calls get the effort that all the handling leaves, and dear ones leave room for cheap ones behind them | The parts run every call, and note what it took. At the end the block's own test is replayed on those notes. If it would have parked one, the block is run again. |
-| Which of two new accounts is the namesake depends on their being written together | Any write of a namesake has the block run again. |
+| Which of two new accounts is the namesake depends on their being written together | Any write of a namesake, or of a new member's account whose name a stranger has ([F3080](bugs/parts-give-a-stranger-a-guardians-name.md)), has the block run again. |
 
 | Option | Verdict |
 | --- | --- |

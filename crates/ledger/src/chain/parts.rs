@@ -5,7 +5,7 @@
 //!
 //! - a cancel runs before its target;
 //! - the effort for calls is what the whole block leaves, and cheap calls have the first claim on it;
-//! - of two new accounts with one name, the namesake is chosen among all that a block writes.
+//! - of two new accounts with one name, the namesake is chosen among all that a block writes, and is never a member's.
 
 use marrowgate_types::{Rules, Timestamp, Transaction, TxId, Units};
 
@@ -74,7 +74,7 @@ impl Parts {
         shares::end_new(&mut block, left, handling)?;
         let (mut world, outcome) = block.close()?;
         world.accounts.rows.commit()?;
-        if world.accounts.rows.namesakes_written != whole.world.accounts.rows.namesakes_written {
+        if world.accounts.rows.shared_names != whole.world.accounts.rows.shared_names {
             return Ok(None);
         }
         Ok(Some((State::seal(&whole.ledger, world)?, outcome)))

@@ -37,6 +37,18 @@ pub(crate) fn among<T: Copy>(accounts: &Tree, new: &[(Address, T)]) -> Result<Ve
     Ok(namesakes)
 }
 
+/// Whether this is a member's account, and one that is not its guardian's lies among the `accounts` of its name.
+/// A stranger's keeps the name if it was written first, but not if the two were written together.
+pub(crate) fn has_stranger(accounts: &Tree, account: &Address) -> Result<bool> {
+    if account.as_member().is_none() {
+        return Ok(false);
+    }
+    let [first, last] = [0, u32::MAX].map(|number| account.with_number(number).0);
+    let from = |key: &[u8]| accounts.range(name(&account.0), key);
+    Ok(from(&[]).peek()?.is_some_and(|(key, _)| key < &first[..])
+        || from(&[&last[..], &[0]].concat()).peek()?.is_some())
+}
+
 /// Whether all addresses from the `first` to the `last` are members' accounts.
 pub(crate) fn span_only_members([first, last]: [&Address; 2]) -> bool {
     first.sponsor() == last.sponsor() && first.as_member().is_some()

@@ -64,6 +64,9 @@ pub(crate) struct Rows {
     pub(crate) lists_namesakes: bool,
     /// How many rows commits have written there. Only its growth means anything.
     pub(crate) namesakes_written: u64,
+    /// How often commits have written a namesake, or given a new member's account a name that a stranger's has.
+    /// Only then can it matter which rows were written together. Only its growth means anything.
+    pub(crate) shared_names: u64,
     /// In the order in which they were first named, so no hash order shows.
     slots: Vec<Slot>,
     index: Positions,
@@ -81,6 +84,7 @@ impl Rows {
             keeps_members_together: false,
             lists_namesakes: false,
             namesakes_written: 0,
+            shared_names: 0,
             slots,
             index,
             hasher,
@@ -285,12 +289,19 @@ impl Rows {
         let Some(tree) = &self.namesakes else { return Ok(()) };
         let ends = [&changes[0], &changes[changes.len() - 1]].map(&address);
         if self.keeps_members_together && tree.is_empty() && namesakes::span_only_members(ends) {
+            let has_new = lacked.iter().any(|it| it.load(Relaxed));
+            self.shared_names +=
+                u64::from(has_new && namesakes::has_stranger(&self.tree, ends[0])?);
             return Ok(());
         }
         let new = changes.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
         let mut new = Vec::from_iter(new.map(|(change, _)| (*address(change), change)));
         let mut found = Vec::new();
         if self.keeps_members_together {
+            for siblings in new.chunk_by(|one, other| one.0.sponsor() == other.0.sponsor()) {
+                self.shared_names +=
+                    u64::from(namesakes::has_stranger(&self.tree, &siblings[0].0)?);
+            }
             (new, found) = namesakes::apart_from_members(tree, &new)?;
         }
         found.extend(namesakes::among(&self.tree, &new)?);
@@ -300,6 +311,7 @@ impl Rows {
         found.sort_unstable_by(|one, other| one.0.cmp(&other.0));
         let tree = self.namesakes.as_mut().expect("it was there");
         self.namesakes_written += found.len() as u64;
+        self.shared_names += found.len() as u64;
         Ok(tree.rewrite(found.iter().map(|(key, _)| &key[..]), &|number, stored, out| {
             make(found[number].1, stored, out)
         })?)

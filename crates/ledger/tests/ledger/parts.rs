@@ -1,5 +1,7 @@
 //! A block that is applied in parts has the root and the receipts of the whole, or gives nothing.
 
+mod kinds;
+
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Entry, Outcome};
 use marrowgate_types::{Action, Address, Amount, Nonce, Params, Transaction, Units};
@@ -38,6 +40,14 @@ fn named(name: u8, last: u8) -> Action {
     let mut to = [name; 32];
     to[31] = last;
     Action::Transfer { to: Address(to), amount: Amount(1) }
+}
+
+/// An account of a guardian that has no other, and a stranger's address that begins like it.
+fn of_one_name(guardian: u8) -> [Address; 2] {
+    let member = Address::of_member(Address([guardian; 32]), 1);
+    let mut stranger = member;
+    stranger.0[6..].fill(guardian.wrapping_mul(255));
+    [member, stranger]
 }
 
 #[derive(Debug, Clone)]
@@ -164,6 +174,17 @@ fn a_lower_address_of_the_same_name_in_a_later_part_spoils_them() {
     let (mut chain, _) = one_puppet(0);
     let parts = [2, 1].map(|last| vec![chain.transaction(alice(), named(7, last))]);
     assert!(!is_same_in(&mut chain, &parts).0);
+}
+
+#[test]
+fn a_guardians_first_account_spoils_parts_that_gave_its_name_to_a_stranger() {
+    for guardian in 0..2 {
+        let (mut chain, _) = one_puppet(0);
+        let [member, stranger] = of_one_name(guardian)
+            .map(|to| vec![chain.transaction(alice(), Action::Transfer { to, amount: Amount(1) })]);
+        assert!(!is_same_in(&mut chain.clone(), &[stranger.clone(), member.clone(), vec![]]).0);
+        assert!(!is_same_in(&mut chain, &[stranger, member]).0);
+    }
 }
 
 #[test]
