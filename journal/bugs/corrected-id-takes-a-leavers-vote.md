@@ -14,3 +14,6 @@ With --control the id is not corrected.
 **Fix.** The register already kept the overwritten departures, for votes that wait. If neither a key's holder nor its last leaver is on the roll, the ballots now look through those.
 
 **Test.** [`contracts/corrected_id_takes_a_leavers_vote`](../../tests/regression/cases/contracts/corrected_id_takes_a_leavers_vote.py). The model lets a key vote for any who left with it.
+
+**Since rules 6,** [a key has one owner](../one-owner-for-each-key.md). The correction makes the key Eve's, and a vote with it might be hers, so it no longer votes Ann's shares.
+The case now requires that refusal, and both ways out: Eve goes back to her own key, or Ann gets a new one. On rules 5 it keeps the first story.
