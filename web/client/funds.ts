@@ -75,12 +75,14 @@ export class Funds {
         accountPath(transaction.sender, token),
         { at: "confirmed", ...demand },
       ];
-      return BigInt((await this.#http.request<TokenBalance>(path, { query, signal })).balance);
+      // Nobody has a token whose address is no contract's.
+      const found = await unlessNotFound(this.#http.request<TokenBalance>(path, { query, signal }));
+      return BigInt(found?.balance ?? 0);
     };
     if ((await look()) >= BigInt(amount)) return null;
     const balance = await look({ max_age_ms: 0 });
     if (balance >= BigInt(amount) || !(await this.#isUnsent(transaction, signal))) return null;
-    const message = `it needs ${amount} base units of the token ${token}, and the sender has ${balance}: send less`;
+    const message = `it needs ${amount} base units of the token ${token}, and the sender has ${balance}: check the token's address, or send less`;
     return new Refused({ code: "cannot_pay", message });
   }
 

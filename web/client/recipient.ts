@@ -1,9 +1,9 @@
 // Refusing a transfer to an address that money could never leave.
 
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Action, Code, ContractInfo } from "./api.ts";
+import type { Action, ContractInfo } from "./api.ts";
 import { BadValue, unlessNotFound } from "./errors.ts";
 import { signsNothing } from "./key.ts";
+import { memberNumber } from "./members.ts";
 import type { Transport } from "./transport.ts";
 
 /** What the contract is, if it is a part of a treasury that pays nothing out. */
@@ -25,12 +25,10 @@ export async function checkRecipient(
   }
   const request = { query: { at: "confirmed" }, signal };
   const info = await unlessNotFound(http.request<ContractInfo>(`/v1/contracts/${to}`, request));
-  if (info && action.type === "transfer_token") {
-    // A gateway shows no code, and itself refuses tokens for a treasury.
-    const found = await unlessNotFound(http.request<Code>(`/v1/contracts/${to}/code`, request));
-    const names = (name: string) => found?.code.includes(bytesToHex(utf8ToBytes(name))) ?? true;
-    if (names("token_transfer") || names("token_burn")) return;
-    throw new BadValue(`nothing was sent: ${to} is a contract that cannot spend tokens`);
+  // A node refuses these too, but a gateway does not pass its reason on.
+  if (action.type === "transfer_token" && (info || memberNumber(to) === 0)) {
+    const what = info ? "a contract" : "a cooperative's sponsor";
+    throw new BadValue(`nothing was sent: ${to} is ${what}, where tokens could be stranded`);
   }
   const part = info && strandsMoney(info);
   if (part) {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
-import { Client, Key, verifyBalance } from "../client/index.ts";
+import { Client, Key, memberAddress, verifyBalance } from "../client/index.ts";
 import { launch } from "./browser.ts";
 import { Devnet } from "./devnet.ts";
 import { gatewaySite, startGateway } from "./gateway.ts";
@@ -74,7 +74,14 @@ test("the client sends, attaches, lists and proves tokens, and refuses what woul
     assert.throws(() => verifyBalance(proof, to, genesis, undefined, other), { name: "BadProof" });
 
   await assert.rejects(send(to, "1999999991"), { name: "Refused", code: "cannot_pay" });
-  await assert.rejects(send(coop.fund, "1"), /cannot spend tokens/);
+  for (const to of [coop.fund, token, memberAddress(coop.fund, 0)])
+    await assert.rejects(send(to, "1"), { name: "BadValue", message: /stranded/ });
+});
+
+test("a token whose address is no contract's is refused, and not left in doubt", async () => {
+  const to = Key.generate().address;
+  const sending = net.send({ type: "transfer_token", to, token: to, amount: "1" });
+  await assert.rejects(sending, { name: "Refused", code: "cannot_pay" });
 });
 
 for (const [id, place] of [
@@ -135,13 +142,15 @@ for (const [id, place] of [
   });
 }
 
-test("a gateway passes on no tokens for its treasury, which could never spend them", async (t) => {
+test("no tokens reach a contract through a gateway, even one that it does not show", async (t) => {
   const [port, { key, account }] = await Promise.all([freePort(), coop.claimWithKey("cy")]);
   await Promise.all([startGateway(t, coop, port, `http://127.0.0.1:${port}`), give(account, "5")]);
   const client = new Client(`http://127.0.0.1:${port}`);
   client.showPasses([await client.signPass(key, account)]);
   const signer = await client.signer(key, account);
-  const sent = signer.sign({ type: "transfer_token", to: coop.fund, token, amount: "5" });
-  await assert.rejects(client.send(sent), { name: "Refused", message: /cannot spend tokens/ });
+  const send = (to: string) =>
+    client.send(signer.sign({ type: "transfer_token", to, token, amount: "5" }));
+  await assert.rejects(send(coop.fund), /stranded/);
+  await assert.rejects(send((await net.deployLoad()).info.address), { name: "Refused" });
   assert.equal(await balance(account), "5");
 });

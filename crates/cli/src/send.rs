@@ -14,7 +14,7 @@ use marrowgate_client::api::{Bytes, CallRequest, ErrorCode, Level, TransactionIn
 use marrowgate_client::{Client, Error, Signer, Wait, most_fees, with_margin};
 use marrowgate_payments::Payer;
 use marrowgate_types::{
-    Action, Amount, Call, Height, NONCE_WORD_UNITS, Nonce, Params, Transaction, TxId, Units,
+    Action, Amount, Call, Height, NONCE_WORD_UNITS, Nonce, Params, Tokens, Transaction, TxId, Units,
 };
 use serde_json::Value;
 use tokio::sync::{Notify, SetOnce};
@@ -230,8 +230,19 @@ impl<'a> Session<'a> {
         advice.inspect(|advice| eprintln!("{advice}"));
         match self.follow(id, Some(&transaction), until).await {
             Err(error) if error.code() == Some(ErrorCode::CannotPay) => {
-                let address = self.signer.address();
-                let balance = self.client.at(Level::Confirmed).account(address).await?.balance;
+                let (client, address) = (self.client.at(Level::Confirmed), self.signer.address());
+                if let Some(Tokens { token, amount }) = transaction.body().action.tokens() {
+                    let held = match client.token_balance(token, address).await {
+                        Err(error) if error.code() == Some(ErrorCode::NotFound) => Amount::ZERO,
+                        found => found?.balance,
+                    };
+                    if held < amount {
+                        let held = held.to_coins(self.params.decimals);
+                        return Err(error)
+                            .context(format!("{address} has too few tokens ({held})"));
+                    }
+                }
+                let balance = client.account(address).await?.balance;
                 let coins = balance.to_coins(self.params.decimals);
                 if balance == Amount::ZERO && self.global.account.is_none() {
                     eprintln!("if this key is one of a member's account, name that with --account");

@@ -1,7 +1,7 @@
 //! Reading tokens. To send some, sign an [`Action::TransferToken`](marrowgate_types::Action::TransferToken).
 
 use marrowgate_api::{ErrorCode, Problem, Token, TokenBalance};
-use marrowgate_types::{Address, Tokens, Transaction};
+use marrowgate_types::{Address, Amount, Tokens, Transaction};
 
 use crate::{Client, NonceUse, Result};
 
@@ -31,17 +31,22 @@ impl Client {
     ) -> Result<Option<Problem>> {
         let body = transaction.body();
         let Some(Tokens { token, amount }) = body.action.tokens() else { return Ok(None) };
-        if self.token_balance(token, body.sender).await?.balance >= amount {
+        // Nobody has a token whose address is no contract's.
+        let look = async |demand: &str| -> Result<Amount> {
+            let route = format!("{}{demand}", account_path(Some(token), body.sender));
+            Ok(self.find::<TokenBalance>(&route).await?.map_or(Amount::ZERO, |it| it.balance))
+        };
+        if look("").await? >= amount {
             return Ok(None);
         }
-        let latest = format!("{}?max_age_ms=0", account_path(Some(token), body.sender));
-        let TokenBalance { balance, .. } = self.get(&latest).await?;
+        let balance = look("?max_age_ms=0").await?;
         // An earlier run may have sent it, and the tokens may be gone for that very reason.
         let is_short = balance < amount
             && self.transaction(transaction.id()).await?.is_none()
             && self.nonce_use(body.sender, body.nonce).await? == NonceUse::Unused;
         let message = format!(
-            "it needs {amount} base units of the token {token}, and the sender has {balance}: send less"
+            "it needs {amount} base units of the token {token}, and the sender has {balance}: check the \
+             token's address, or send less"
         );
         Ok(is_short.then(|| Problem::new(ErrorCode::CannotPay, message)))
     }

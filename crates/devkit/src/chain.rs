@@ -120,7 +120,7 @@ impl Chain {
         sure(self.sandbox.state().token_supply(token))
     }
 
-    /// Sends tokens, and makes a block. The sender needs coins for the fee.
+    /// Sends tokens to an account that is no contract, and makes a block. The sender needs coins for the fee.
     pub fn transfer_tokens(
         &mut self,
         sender: Address,

@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
 use marrowgate_api::{BINARY, ErrorCode, JsonTransaction, Submitted, Verdict};
-use marrowgate_types::{Action, Transaction, encode};
+use marrowgate_types::{Transaction, encode};
 
 use crate::Gateway;
 use crate::contracts::not_for_members;
@@ -90,14 +90,6 @@ impl Gateway {
         // A node calls a repeat known whatever its signature, which would confirm a guess of one.
         if body.signer() != caller.pass.key {
             Box::pin(self.check(caller, Standing::Invited, None)).await?;
-        }
-        // Members cannot read a contract's code, which is how clients tell that at a node.
-        if let Action::TransferToken { to, .. } = body.action
-            && [self.treasury.fund, self.treasury.register, self.treasury.ballots].contains(&to)
-        {
-            return Err(Refusal::denied(
-                "the cooperative's treasury cannot spend tokens, so send it none",
-            ));
         }
         match kind_of(&body.action) {
             Kind::Denied => Err(not_for_members()),

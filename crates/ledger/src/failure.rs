@@ -148,6 +148,11 @@ pub enum Cause {
     TokensRefused,
     #[error("the contract tried to mint more of its token than 128 bits can count")]
     SupplyOverflow,
+    #[error(
+        "a contract or a sponsor takes no transfer of tokens, since they could be stranded there. To pay a \
+         contract, attach them to a call"
+    )]
+    StrandsTokens,
 }
 
 /// Why one contract's call of another fails the whole transaction.
@@ -359,7 +364,7 @@ impl Cause {
             Self::CannotPay { .. } | Self::Unsponsored { .. } | Self::LacksTokens { .. } => {
                 "cannot_pay"
             }
-            Self::TokensRefused => "tokens_refused",
+            Self::TokensRefused | Self::StrandsTokens => "tokens_refused",
             Self::SupplyOverflow => "supply_overflow",
             Self::AmountOverflow => "amount_overflow",
             Self::BadModule => "bad_module",

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use marrowgate_client::api::{ErrorCode, Level};
 use marrowgate_client::{Client, Error};
 use marrowgate_treasury::strands;
@@ -46,29 +46,11 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (words, action) = match args.token {
         None => (words, Action::transfer(to, amount, memo)),
         Some(token) => {
-            refuse_stranding_tokens(&session.client.at(Level::Confirmed), to).await?;
             let tokens = Tokens { token, amount };
             (format!("{words} in the token {token}"), Action::TransferToken { to, tokens, memo })
         }
     };
     session.pay(args.name, words, action, async |it| Ok(it)).await
-}
-
-/// Refuses a contract whose module does not even name a function that could spend tokens.
-async fn refuse_stranding_tokens(client: &Client, to: Address) -> anyhow::Result<()> {
-    let code = match client.code(to).await {
-        // A gateway shows no code.
-        Err(error) if error.code() == Some(ErrorCode::NotFound) || client.has_met_gateway() => {
-            return Ok(());
-        }
-        code => code.context("nothing was sent")?,
-    };
-    let names = |name: &str| code.windows(name.len()).any(|it| it == name.as_bytes());
-    ensure!(
-        names("token_transfer") || names("token_burn"),
-        "nothing was sent, because {to} is a contract that cannot spend tokens, so they would be stranded"
-    );
-    Ok(())
 }
 
 /// What a node that is cut off, or whose chain has halted, can say of `to`. A contract that it knows

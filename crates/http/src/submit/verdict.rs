@@ -194,7 +194,7 @@ pub(super) fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
         CannotPay { .. } | LacksTokens(_) | AmountOverflow => ErrorCode::CannotPay,
         BadModule(_) => ErrorCode::BadModule,
         CannotChange(_) | BadChange(_) => ErrorCode::CannotChange,
-        NotInRules | NoBasis | OverMaxPrice(_) => ErrorCode::BadRequest,
+        NotInRules | NoBasis | OverMaxPrice(_) | StrandsTokens => ErrorCode::BadRequest,
         StepsPending => ErrorCode::Busy,
         Denied(_) => ErrorCode::Denied,
     }

@@ -171,6 +171,20 @@ impl Ledger {
         })
     }
 
+    /// Whether a module that passes [`Self::check_module`] cannot be loaded under `rulebook`.
+    pub(crate) fn needs_later_rules(
+        &self,
+        code: &[u8],
+        rulebook: &'static Rulebook,
+    ) -> Result<bool> {
+        let (accept, nobody) = (procedures(rulebook.rules)?.accept, Address([0; 32]));
+        Ok(rulebook.rules < Rules::CURRENT
+            && matches!(
+                accept(self.modules(), rulebook, code, nobody, nobody),
+                Err(BadModule::Load(_))
+            ))
+    }
+
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
     /// Its time is not known yet, so those calls see the earliest that it may have. If it turns out to
     /// follow a halt, [`Self::finish_block`] runs them again.

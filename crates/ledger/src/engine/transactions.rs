@@ -289,6 +289,9 @@ impl Block {
             return Ok(Some(cause));
         }
         let Some(tokens) = body.action.tokens() else { return self.take_coins(body, bill) };
+        if self.world.strands_tokens(&body.action)? {
+            return Ok(Some(Cause::StrandsTokens));
+        }
         if let Some(cause) = self.world.tokens.try_debit(body.sender, tokens)? {
             return Ok(Some(cause));
         }

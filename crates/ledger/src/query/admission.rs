@@ -41,7 +41,8 @@ pub enum Refusal {
     #[error("{0}")]
     Denied(Denial),
     #[error(
-        "this chain's rules do not have that action or field yet: its producers must first move it to later ones"
+        "this chain's rules do not have that action or field yet, or something that the module imports: its \
+         producers must first move it to later ones"
     )]
     NotInRules,
     #[error("{}", Cause::NoBasis)]
@@ -50,6 +51,8 @@ pub enum Refusal {
     OverMaxPrice(Cause),
     #[error("{0}")]
     LacksTokens(Cause),
+    #[error("{}", Cause::StrandsTokens)]
+    StrandsTokens,
 }
 
 /// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
@@ -263,6 +266,9 @@ impl Admission {
                 return Ok(Err(Refusal::CannotPay { needed, available, limit }));
             }
         }
+        if self.world.strands_tokens(&body.action)? {
+            return Ok(Err(Refusal::StrandsTokens));
+        }
         if let Some(tokens) = body.action.tokens()
             && let Some(cause) = self.world.tokens.lacking(sender, tokens)?
         {
@@ -270,10 +276,13 @@ impl Admission {
         }
         if let Some(code) = body.action.code()
             && self.refused_code_bytes < MAX_REFUSED_CODE_BYTES
-            && let Err(error) = ledger.check_module(code)
+            && let Some(refusal) = match ledger.check_module(code) {
+                Err(error) => Some(Refusal::BadModule(error)),
+                Ok(()) => ledger.needs_later_rules(code, rulebook)?.then_some(Refusal::NotInRules),
+            }
         {
             self.refused_code_bytes += code.len();
-            return Ok(Err(Refusal::BadModule(error)));
+            return Ok(Err(refusal));
         }
         Ok(Ok(total))
     }

@@ -32,7 +32,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use marrowgate_proof::layout::ROOT_KEY;
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, Epochs, Genesis, Height, Nonce, Rules, Timeline, Timestamp, TxId};
+use marrowgate_types::{
+    Action, Address, Epochs, Genesis, Height, Nonce, Rules, Timeline, Timestamp, TxId,
+};
 
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::world::accounts::{Accounts, Folded};
@@ -299,6 +301,13 @@ impl World {
     /// The same, to change it.
     pub(crate) fn contract_mut(&mut self, address: Address) -> Result<&mut ContractRow> {
         self.contracts.slot(address.0)?.as_mut().ok_or(Fault::Corrupt("contract address"))
+    }
+
+    /// Whether `action` sends tokens to a contract, which would not be told of them, or to a sponsor, which
+    /// no key or order can take them from.
+    pub(crate) fn strands_tokens(&self, action: &Action) -> Result<bool> {
+        let Action::TransferToken { to, .. } = *action else { return Ok(false) };
+        Ok(matches!(to.as_member(), Some((_, 0))) || self.facts.is_contract(to)?)
     }
 
     /// The reservation that a call may use: its contract's, unless that has a board of others.

@@ -180,11 +180,30 @@ fn what_would_lose_or_make_up_tokens_is_refused() {
 }
 
 #[test]
+fn a_contract_or_a_sponsor_takes_no_transfer_of_tokens() {
+    let (mut chain, [issuer, other, _]) = START.clone();
+    let member = Address::of_member(other, 1);
+    for to in [issuer, other, member.sponsor()] {
+        let sent = chain.transaction(alice(), transfer(to, tokens(issuer, 1)));
+        let refusal = chain.state().admit(&sent, chain.state().time()).unwrap();
+        let id = chain.submit(sent);
+        assert_eq!(refusal, Err(Refusal::StrandsTokens));
+        assert_eq!(cause(&chain.wait(id)), &Cause::StrandsTokens);
+    }
+    chain.send(alice(), transfer(member, tokens(issuer, 10_000)));
+    chain.block();
+    assert_eq!(chain.token_balance(issuer, member), Amount(10_000));
+}
+
+#[test]
 fn rules_5_have_no_tokens() {
     let mut chain = funded_under(Rules::FIFTH, Params::default());
     chain.send(alice(), transfer(bob(), tokens(bob(), 0)));
     let deploy =
-        chain.send(alice(), Action::Deploy { code: TOKEN_CODE.clone(), reads: Vec::new() });
+        chain.transaction(alice(), Action::Deploy { code: TOKEN_CODE.clone(), reads: Vec::new() });
+    let refusal = chain.state().admit(&deploy, chain.state().time()).unwrap();
+    assert_eq!(refusal, Err(Refusal::NotInRules));
+    let deploy = chain.submit(deploy);
     assert_eq!(chain.block().receipts.len(), 1);
     assert_eq!(cause(chain.receipt(deploy).unwrap()), &Cause::BadModule);
 }

@@ -42,8 +42,12 @@ async fn a_token_is_sent_once_attached_proven_listed_and_audited() {
     assert_eq!([(); 2].map(|()| net.json(&transfer)["sent_before"].clone()), [false, true]);
     net.run(&format!("transfer {bob} 1.5 --memo rent --id may")).assert_error("may");
     net.run(&format!("transfer {bob} 4 --token {token}"))
-        .assert_error("and the sender has 3500000");
-    net.run(&format!("transfer {other} 1 --token {token}")).assert_error("stranded");
+        .assert_error("has too few tokens (3.500000)");
+    net.run(&format!("transfer {bob} 1 --token {bob}"))
+        .assert_error("has too few tokens (0.000000)");
+    for to in [other, token, Address::of_member(other, 0)] {
+        net.run(&format!("transfer {to} 1 --token {token}")).assert_error("stranded");
+    }
     let attach = format!("--token {token} --token-value 2");
     net.run(&format!("contract call {other} count {attach}"))
         .assert_error("does not accept tokens");

@@ -279,6 +279,9 @@ impl Model {
         if let Some(action) = self.sent.remove(&id)
             && let Some(tokens @ Tokens { token, amount: needed }) = action.tokens()
         {
+            if action.recipient().is_some_and(|to| START.1.contains(&to)) {
+                return assert_eq!(cause, Some(&Cause::StrandsTokens));
+            }
             let available = Amount(self.books.balance(token, sender));
             let Some(left) = available.checked_sub(needed) else {
                 self.open.remove(&id);
