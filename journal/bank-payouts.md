@@ -18,7 +18,7 @@ Two trials on 0.5.0 showed what a bulk payout must not inherit from cash-outs: a
 
 - **The fund checks only the bank's count and total.** A record could still move money between two rows, so each approver, and `bank files`, compare every row with the fund's.
 - **A row that the bank pays has the zero address in views.** A new field would have changed an encoding that the released modules and their clients share.
-- **A reference has seven consonants and eight digits.** With hexadecimal digits, a spreadsheet would take about one seal in twenty for a number.
+- **A reference has six consonants, eight digits and a check letter.** With hexadecimal digits, a spreadsheet would take about one seal in twenty for a number. It first had no check letter, so [a typing error credited another member](bugs/mistyped-return-credits-another-member.md).
 - **Returns are a list at the addresses of their payout's record date.** The fund then follows each member to their present key, as it does for any payout, and checks each amount against the original row. References are looked up in the fund, so a lost record blocks no credit.
 - **The order of returns says how much comes from the pot.** The first design had the fund take what was there. The books and the audit would then have needed the history of every pot to explain one line.
 - **A payout that is put back has each reference as a note.** A restore can change addresses, and so the order of rows, from which references otherwise follow.

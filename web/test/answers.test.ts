@@ -185,3 +185,24 @@ test("a cancel that cannot reach the node is not said to be on its way", async (
   await see("may or may not have arrived");
   await miss("on its way");
 });
+
+test("a row that the bank pays shows no address, and its return is no further dividend", async (t) => {
+  const fund = await net.createTreasury([
+    ["1", someone(), 1],
+    ["2", someone(), 1],
+  ]);
+  const details = join(net.dir, "details.csv");
+  await writeFile(details, "member,name,iban\n1,Ada,NL91ABNA0417164300\n");
+  process.env.XDG_STATE_HOME = join(net.dir, "state");
+  const run = (words: string) => net.run("treasury", ...words.split(" "), "--records", net.dir);
+  await run(
+    `dividend ${fund} 10 --id d --bank ${details} --bank-rows 1 --new 1 --payer Co --iban DE89370400440532013000`,
+  );
+  await run(`bank return ${fund} --of d --all --rows 1 --total 5 --id r`);
+  const { page, open, see, miss } = await visit(t, browser, net.api);
+  await open("dividend", fund, "d");
+  await page.getByRole("cell", { name: "by bank", exact: true }).waitFor();
+  await miss("mg1qqqqqq");
+  await open("treasury", fund);
+  await see("(returns, paid again)");
+});

@@ -6,19 +6,19 @@ pub(crate) fn reports() -> Vec<Vec<u8>> {
     let nacha = [
         "101 091000019",
         "5220CO-OP",
-        &format!("621021000021{:17}0000001250PTCWHFG00000012", "123456"),
+        &format!("621021000021{:17}0000001250PTCWHF00000012Q", "123456"),
         "799R03",
-        &format!("631021000021{:17}0000000000PTCWHFG00000013", "654321"),
+        &format!("631021000021{:17}0000000000PTCWHF00000013R", "654321"),
         "798C01",
         "8220",
         "9000001000001000000040004200004000000000000000000001250",
     ];
     let status = "<Document><CstmrPmtStsRpt><OrgnlGrpInfAndSts><OrgnlMsgId>PTCWHFG-001</OrgnlMsgId>\
         <GrpSts>PART</GrpSts></OrgnlGrpInfAndSts><OrgnlPmtInfAndSts><TxInfAndSts><OrgnlEndToEndId>\
-        PTCWHFG00000012</OrgnlEndToEndId><TxSts>RJCT</TxSts><OrgnlTxRef><Amt><InstdAmt>12.50</InstdAmt>\
+        PTCWHF00000012Q</OrgnlEndToEndId><TxSts>RJCT</TxSts><OrgnlTxRef><Amt><InstdAmt>12.50</InstdAmt>\
         </Amt></OrgnlTxRef></TxInfAndSts></OrgnlPmtInfAndSts></CstmrPmtStsRpt></Document>";
     let entries = "<Document><BkToCstmrDbtCdtNtfctn><Ntfctn><Ntry><Amt>12.5</Amt><CdtDbtInd>CRDT</CdtDbtInd>\
-        <Sts><Cd>BOOK</Cd></Sts><NtryDtls><TxDtls><Refs><EndToEndId>PTCWHFG00000012</EndToEndId></Refs>\
+        <Sts><Cd>BOOK</Cd></Sts><NtryDtls><TxDtls><Refs><EndToEndId>PTCWHF00000012Q</EndToEndId></Refs>\
         <RtrInf/></TxDtls></NtryDtls></Ntry></Ntfctn></BkToCstmrDbtCdtNtfctn></Document>";
     [&nacha.join("\r\n"), status, entries].map(Vec::from).into()
 }

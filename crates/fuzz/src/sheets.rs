@@ -28,7 +28,7 @@ pub(crate) fn check_pairs(bytes: &[u8]) -> bool {
 pub(crate) fn bank_lists() -> Vec<Vec<u8>> {
     let details =
         "member;name;iban;bic\r\n7;\"Zo\u{eb}\";nl91 abna 0417 1643 00;ABNANL2A\r\n8;B;;\r\n";
-    [details, "Returns\n\nreason,reference\nAC04,KTRBWMZ00000017\n"].map(Vec::from).into()
+    [details, "Returns\n\nreason,reference\nAC04,KTRBWM00000017W\n"].map(Vec::from).into()
 }
 
 /// Bank details and returns have no row that is made up, and every refusal can be printed.

@@ -194,7 +194,8 @@ function Rows({ treasury, dividend }: Props) {
               {
                 name: "Address",
                 kind: "extra",
-                cell: ({ member }) => <AccountLink address={member.address} />,
+                cell: (row) =>
+                  isByBank(row) ? "by bank" : <AccountLink address={row.member.address} />,
               },
               { name: "Shares", kind: "number", cell: ({ member }) => count(member.shares) },
               ...moneyColumns(dividend.order),

@@ -1,7 +1,7 @@
 // A treasury: its money, dividends and ballots, and any member's statement.
 
 import type { ComponentChildren } from "preact";
-import { bankedOf, listOf, Treasury, type Who } from "../../client/index.ts";
+import { bankedOf, isReturn, listOf, Treasury, type Who } from "../../client/index.ts";
 import { noteVisit } from "../device.ts";
 import { COOPERATIVE, count, shorten } from "../format.ts";
 import { node, SETTLED, SLOW, useChain, useComputations, useLoad } from "../node.ts";
@@ -236,6 +236,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                         cell: ({ order }) => (
                           <a href={routes.dividend(address, order.id)}>
                             <Text>{order.id}</Text>
+                            {isReturn(order) && " (returns, paid again)"}
                           </a>
                         ),
                       },

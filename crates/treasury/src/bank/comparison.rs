@@ -24,6 +24,8 @@ pub struct Comparison {
     accounts: HashMap<u64, ([u8; 7], Novelty)>,
     /// How many are new, and how many changed.
     pub counts: [u64; 2],
+    /// How many members have an account that another has too, as a couple's is, or one that was copied by mistake.
+    pub shared: usize,
     /// The earlier payouts whose records are not at hand, and so count for nothing.
     pub unseen: Vec<String>,
 }
@@ -33,11 +35,16 @@ impl Comparison {
     pub async fn of(fund: &impl Fund, records: &Records, record: &Record) -> Result<Self> {
         let hasher = RandomState::new();
         let hash = |account: &Account| hasher.hash_one(account).to_le_bytes().as_chunks().0[0];
-        let mut accounts = HashMap::new();
+        let (mut accounts, mut places) = (HashMap::new(), Vec::new());
         for entry in record.bank_entries() {
             let (_, account, entry) = entry?;
             accounts.insert(entry.number, (hash(&account), Novelty::New));
+            let is_iban = account.number.starts_with(char::is_alphabetic);
+            places.push(hasher.hash_one((&account.number, (!is_iban).then_some(&account.bank))));
         }
+        places.sort_unstable();
+        let shared = places.chunk_by(PartialEq::eq).map(<[_]>::len).filter(|&it| it > 1).sum();
+        drop(places);
         let (mut new, mut changed, mut unseen) = (accounts.len() as u64, 0, Vec::new());
         let mut paid = Vec::<Payment>::new();
         while let page @ [_, ..] =
@@ -66,7 +73,7 @@ impl Comparison {
                 }
             }
         }
-        Ok(Self { accounts, counts: [new, changed], unseen })
+        Ok(Self { accounts, counts: [new, changed], shared, unseen })
     }
 
     /// That of the account of the member with this `number`.

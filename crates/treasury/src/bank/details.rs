@@ -20,6 +20,8 @@ pub struct Details {
     bounds: Vec<u64>,
     /// The hash of the ids and the accounts.
     pub(super) digest: Digest,
+    /// Whether any account's number begins with 0, which shows that no spreadsheet has dropped such zeros.
+    pub has_first_zero: bool,
 }
 
 impl Details {
@@ -37,7 +39,9 @@ impl Details {
         let (mut written, [amount, withheld, retained]) = (Ok(()), [Amount::ZERO; 3]);
         let blank =
             ListRow { address: NOBODY, amount, withheld, retained, note: b"", by_bank: false };
+        let mut has_first_zero = false;
         bank_details::each_account(source, headings, format, |line, id, account| {
+            has_first_zero |= account.number.starts_with('0');
             let bytes = encode(&account);
             ids.push(u32::try_from(line).unwrap_or(u32::MAX), &id, blank);
             hasher.update(&encode(&id)).update(&bytes);
@@ -54,6 +58,7 @@ impl Details {
             ids,
             accounts: accounts.map_err(at(&folder))?,
             bounds,
+            has_first_zero,
             digest: hasher.finalize().into(),
         })
     }

@@ -50,7 +50,8 @@ pub enum BankError {
     #[error("{0:?} is the name of a pot, which a bank payout cannot have: use another --id")]
     PotsName(String),
     #[error(
-        "the record {0} is not in {1}. Copy it from whoever proposed the payout, or name its folder with --records"
+        "the record {0} is not in {1}. Copy it from an officer who has proposed or approved the payout, or name its \
+         folder with --records"
     )]
     NoRecord(String, String),
     #[error("{} has been changed or damaged: replace it with another copy", .0.display())]
@@ -96,18 +97,19 @@ pub enum BankError {
     #[error("{} exists already, and is another file: write to another folder", .0.display())]
     OtherFile(PathBuf),
     #[error(
-        "no payment or file of {0:?} has the reference {1:?}: look for a slip, or give another --of"
+        "no payment or file of {0:?} has the reference {1:?}: look for a typing error, or give another --of"
     )]
     UnknownReference(String, String),
     #[error("{0} is given twice")]
     RepeatedReference(String),
     #[error(
-        "the bank has returned another amount for {0} than it was to pay: settle that one by hand"
+        "the bank has returned another amount for {0} than it was to pay. If it has only kept a charge, name the returns \
+         with --references"
     )]
     OtherAmount(String),
     #[error("no return is named")]
     NoReturns,
-    #[error("some of these have been credited or paid again already, so leave them out: {}", some(.0))]
+    #[error("these have been credited or paid again already: {}", some(.0))]
     ReturnedBefore(Vec<String>),
 }
 

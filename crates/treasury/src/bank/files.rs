@@ -17,7 +17,7 @@ use super::{BankError, Credit, FileId, Fund, Record, Records, Result, fund, veri
 pub struct WrittenFile {
     /// Its message id.
     pub id: FileId,
-    /// Where it is. One whose payments have all come back is not written, since it must not be sent any more.
+    /// Where it is. One with a payment that has come back is not written, since the bank would pay that as well.
     pub path: Option<PathBuf>,
     /// How many payments it has.
     pub rows: u64,
@@ -82,7 +82,7 @@ pub async fn write_files(
         let (rows, returned) =
             (credits.len() as u64, returned.range(span(&credits)).count() as u64);
         let name = format!("{id}-{file}.{}", header.instruction.format.extension());
-        let (path, mut bytes) = ((returned < rows).then(|| out.join(name)), Vec::new());
+        let (path, mut bytes) = ((returned == 0).then(|| out.join(name)), Vec::new());
         if let Some(path) = &path {
             header.instruction.write(header, file, &credits, &mut bytes).map_err(at(path))?;
             match fs::read(path) {

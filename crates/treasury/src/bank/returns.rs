@@ -78,6 +78,18 @@ pub(super) async fn returned_rows(
     Ok(rows)
 }
 
+/// The references of the returns that a payment has credited or paid again.
+async fn references_in(fund: &impl Fund, paid: &Payment) -> Result<BTreeSet<String>> {
+    let (mut from, mut notes) =
+        (paid.order.kind.origin().map(|_| None::<Address>), BTreeSet::new());
+    while let Some(first) = from {
+        let page: Page<Row> = fund.view("rows", &(&paid.order.id, first, None::<u32>)).await?;
+        from = page.next.map(Some);
+        notes.extend(page.items.into_iter().map(|it| it.note));
+    }
+    Ok(notes)
+}
+
 impl Returns {
     /// Finds what has been `returned` of the payout `of`. Only a whole file needs the payout's record.
     pub async fn find(
@@ -112,6 +124,12 @@ impl Returns {
             }
         }
         Self::of_rows(fund, seal, wanted).await
+    }
+
+    /// All the rows that the payout `of` has left to the bank. This needs no record.
+    pub async fn all(fund: &impl Fund, of: &str) -> Result<Self> {
+        let bank = fund::paid(fund, of).await?.1;
+        Self::of_rows(fund, bank.seal, (1..=bank.rows).map(|row| (row, None)).collect()).await
     }
 
     /// Finds the rows with these numbers in their references, each of which must have any amount that it comes with.
@@ -172,20 +190,31 @@ impl Returns {
         if closed.is_empty() { Ok(()) } else { Err(BankError::ReturnedBefore(closed)) }
     }
 
+    /// Leaves out those that a payment other than `id` has credited or paid again, and gives their references.
+    /// It fails if none is left.
+    pub async fn leave_out_closed(&mut self, fund: &impl Fund, id: &str) -> Result<Vec<String>> {
+        let returned = fund::returned(fund, &self.origin.seal).await?;
+        let own = match fund.view::<Option<Payment>>("payment", &id).await? {
+            Some(paid) => references_in(fund, &paid).await?,
+            None => BTreeSet::new(),
+        };
+        let is_closed =
+            |it: &mut Entry| returned.binary_search(&it.address).is_ok() && !own.contains(&it.note);
+        let closed = Vec::from_iter(self.entries.extract_if(.., is_closed).map(|it| it.note));
+        if self.entries.is_empty() {
+            return Err(BankError::ReturnedBefore(closed));
+        }
+        self.origin.from_pot = self.origin.from_pot.min(self.total());
+        Ok(closed)
+    }
+
     /// The payment with this `id`, if it has credited just these rows in coins. It fails if that did anything else.
     pub async fn credited_as(&self, fund: &impl Fund, id: &str) -> Result<Option<Payment>> {
         let Some(paid) = fund.view::<Option<Payment>>("payment", &id).await? else {
             return Ok(None);
         };
-        let (kind, mut notes) = (paid.order.kind, Vec::new());
-        let is_like = kind.origin().is_some() && kind.bank().is_none();
-        let mut from = is_like.then_some(None::<Address>);
-        while let Some(first) = from {
-            let page: Page<Row> = fund.view("rows", &(id, first, None::<u32>)).await?;
-            from = page.next.map(Some);
-            notes.extend(page.items.into_iter().map(|it| it.note));
-        }
-        let is_same = notes.iter().eq(self.entries().map(|it| &it.note));
+        let is_same = paid.order.kind.bank().is_none()
+            && references_in(fund, &paid).await?.iter().eq(self.references());
         if is_same { Ok(Some(paid)) } else { Err(Error::PaidOtherwise(id.into()).into()) }
     }
 

@@ -112,7 +112,7 @@ pub enum Mistake {
     BankAccount(crate::pain001::BadAccount),
     #[error("{} may stand for a missing id: write the id, or give the member's address", quoted(.0))]
     Placeholder(String),
-    #[error("{} is no reference of a payout, which has seven letters and eight digits", quoted(.0))]
+    #[error("{} is no reference of a payout, which has six letters, eight digits and a letter", quoted(.0))]
     NoReference(String),
     #[error("the file may have at most {0} rows")]
     TooManyRows(usize),

@@ -55,17 +55,11 @@ pub(super) async fn files(
     let (files, mut notes) = (files.context("not all files were written")?, Notes::default());
     for WrittenFile { id, path, rows, total, returned } in &files {
         let sums = format!("{rows} payments, {}", books.coins(*total));
-        match (path, returned) {
-            (None, _) => {
-                notes.text.add("left out", format_args!("{id}: all its payments have come back"))
-            }
-            (Some(path), 0) => notes.text.add("file", format_args!("{}: {sums}", path.display())),
-            (Some(path), _) => notes.text.add(
-                "file",
-                format_args!(
-                    "{}: {sums}. Do NOT send it again: {returned} have come back",
-                    path.display()
-                ),
+        match path {
+            Some(path) => notes.text.add("file", format_args!("{}: {sums}", path.display())),
+            None => notes.text.add(
+                "left out",
+                format_args!("{id}: {sums}. Send no copy of it, since {returned} have come back"),
             ),
         };
     }

@@ -3,14 +3,14 @@
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use marrowgate_treasury::bank::{
     self, Account, BankError, Comparison, Details, Entry, Format, Instruction, MAX_FILE_ROWS,
     Novelty, Payout, Record, Records, Request, Rows,
 };
 use marrowgate_treasury::sheet::{LineSpan, Source};
 use marrowgate_treasury::{
-    Ahead, Banked, Error, Fate, Order, Part, PaymentKind, ProposalId, Row, SharedIds,
+    Ahead, Banked, Error, Fate, FundAction, Order, Part, PaymentKind, Row, SharedIds,
     check_new_name,
 };
 
@@ -68,6 +68,9 @@ pub(super) struct BankArgs {
     /// The immediate origin that the bank wants in a file's header [default: the company id]
     #[arg(long, value_name = "ID", requires = "routing", conflicts_with = "iban")]
     origin: Option<String>,
+    /// None of the account numbers begins with 0, by the members' own forms
+    #[arg(long, requires = "routing", conflicts_with = "iban")]
+    no_first_zeros: bool,
     #[command(flatten)]
     novelties: Novelties,
     /// What a coin is worth one unit of [default: that of cash-outs, or EUR for an --iban in the euro area, or USD]
@@ -208,9 +211,18 @@ impl BankArgs {
                 (source.skipping(&self.bank_skip_rows), self.bank_rows.unwrap_or(0));
             Details::read(source, headings.map(Option::as_deref), format, rows)
         };
-        Source::with_file(path, self.bank_worksheet.as_deref(), read)
+        let refusal = || format!("nothing was sent, because of {}", path.display());
+        let details = Source::with_file(path, self.bank_worksheet.as_deref(), read)
             .with_context(|| format!("cannot read {}", path.display()))?
-            .with_context(|| format!("nothing was sent, because of {}", path.display()))
+            .with_context(refusal)?;
+        ensure!(
+            details.has_first_zero || self.routing.is_none() || self.no_first_zeros,
+            "{}: no account number begins with 0, so a spreadsheet may have dropped the first zeros, and the bank \
+             would pay other accounts. Export the column again as text. If by the members' own forms none begins \
+             with 0, add --no-first-zeros",
+            refusal()
+        );
+        Ok(details)
     }
 
     /// Proposes and approves the payout of these `rows`, or goes on with it if the same was asked before.
@@ -237,32 +249,29 @@ impl BankArgs {
             let (proposal, _) = fund.proposal_of(&order).await?;
             let fate = fund.recorded_fate(Part::Fund, proposal).await?;
             if earlier.is_none() && fate != Fate::Revoked {
-                earlier = Some(Earlier {
-                    order,
-                    record,
-                    pending: (fate == Fate::Pending).then_some(proposal),
-                });
+                earlier = Some((order, record));
             }
         }
-        if let (Some(desk), Some(Earlier { order, .. })) = (&desk, &earlier)
+        if let (Some(desk), Some((order, _))) = (&desk, &earlier)
             && let Some((_, call)) =
                 Ahead::read(fund).await?.like(order).filter(|it| it.0 == *order)
         {
             return desk.follow_payment(under_way(*call)).await;
         }
         if let Some(paid) = fund.payment(id).await? {
-            let is_own = earlier.is_some_and(|it| it.order == paid.order);
+            let is_own = earlier.is_some_and(|it| it.0 == paid.order);
             ensure!(is_own, "nothing was sent: {}", Error::PaidOtherwise(id.into()));
             let desk = desk
                 .with_context(|| format!("{id:?} was already paid: use a new id to pay again"))?;
             return desk.report_paid(paid).await;
         }
-        require_none_lost(books, earlier.as_ref().map(|it| &it.order), global).await?;
+        require_none_lost(books, earlier.as_ref().map(|it| &it.0), global).await?;
         if let Rows::Returns(returns) = rows {
             returns.require_open(fund).await.context("nothing was sent")?;
         }
         let draft = async || {
-            let holders = list::plan(books, path, "", details.ids(), shared).await?;
+            let holders = list::plan(books, path, "", details.ids(), shared).await;
+            let holders = holders.map_err(with_own_options)?;
             let list = match (rows, asked.list) {
                 (Rows::List(listed), Some(path)) => {
                     Some(list::plan(books, path, "", listed, shared).await?)
@@ -270,14 +279,13 @@ impl BankArgs {
                 _ => None,
             };
             let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
-            let (plans, before) =
-                ((&holders, list.as_ref()), earlier.as_ref().map(|it| &it.record));
+            let (plans, before) = ((&holders, list.as_ref()), earlier.as_ref().map(|it| &it.1));
             let record = request
                 .draft(fund, &records, plans, (before, now_ms))
                 .await
                 .context("nothing was sent")?;
             if before.is_none_or(|it| it.seal() != record.seal()) {
-                earlier.iter().try_for_each(Earlier::require_not_pending)?;
+                require_none_pending(books, id).await?;
                 instruction.day.iter().try_for_each(|day| require_near(day))?;
             }
             anyhow::Ok(record)
@@ -305,21 +313,25 @@ impl BankArgs {
     }
 }
 
-/// What a like request has uploaded before.
-struct Earlier {
-    order: Order,
-    record: Record,
-    pending: Option<ProposalId>,
+/// Two proposals that differ only in their records read alike, so the board could approve the mistaken one.
+async fn require_none_pending(books: &Books, id: &str) -> anyhow::Result<()> {
+    let fund = books.reader.treasury().fund;
+    let pending = books.reader.proposals_of::<FundAction>(fund).await?;
+    let is_rival = |order: &Order| order.id == id && order.kind.bank().is_some();
+    let Some(rival) = pending.iter().find(|it| is_rival(&it.action.order)) else { return Ok(()) };
+    bail!(
+        "nothing was sent: {id:?} has been proposed, with other rows or accounts than this would have, or with a \
+         record that is not here. Check it with `treasury approve {fund} {} --dry-run`. Approve that, or first \
+         have it revoked",
+        hex::encode(rival.id)
+    )
 }
 
-impl Earlier {
-    fn require_not_pending(&self) -> anyhow::Result<()> {
-        let Some(proposal) = self.pending.map(hex::encode) else { return Ok(()) };
-        bail!(
-            "nothing was sent: {:?} has been proposed, with other rows than this would have now, as after a change \
-             of the register. Check it with `treasury approve TREASURY {proposal} --dry-run`, and approve or revoke it",
-            self.order.id
-        )
+/// The details are looked up as a list is, but have their own option for leaving out rows.
+fn with_own_options(error: anyhow::Error) -> anyhow::Error {
+    match format!("{error:#}").strip_suffix("--skip-rows") {
+        Some(words) => anyhow!("{words}--bank-skip-rows"),
+        None => error,
     }
 }
 
@@ -391,7 +403,7 @@ async fn verified(
 /// Notes what the chain does not show of a payout.
 fn describe(
     record: &Record,
-    Comparison { counts: [new, changed], unseen, .. }: &Comparison,
+    Comparison { counts: [new, changed], shared, unseen, .. }: &Comparison,
     notes: &mut Notes,
 ) {
     let Instruction { payer: Account { name, number, .. }, currency, day, .. } =
@@ -399,6 +411,10 @@ fn describe(
     notes.add("payer", format!("{name:?}, {number}")).add("currency", &**currency);
     notes.add("date", day.as_deref().unwrap_or("that of the proposal"));
     notes.add("new", *new).add("changed", *changed);
+    if *shared > 0 {
+        notes.add("shared", *shared);
+        notes.text.add("", "so many members have an account that another has too: check them");
+    }
     if !unseen.is_empty() {
         let words =
             format!("the records of {unseen:?} are not here, so their accounts may count as new");

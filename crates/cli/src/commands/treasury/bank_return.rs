@@ -5,7 +5,9 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::bank::{BankError, MAX_REPORT_BYTES, Report, Returned, Returns, Rows};
+use marrowgate_treasury::bank::{
+    BankError, MAX_REPORT_BYTES, Records, Report, Returned, Returns, Rows,
+};
 use marrowgate_treasury::sheet::returns;
 use marrowgate_treasury::{SharedIds, check_new_name};
 
@@ -17,6 +19,7 @@ use super::pay::Title;
 use super::stream::{Cell, Stream};
 use super::table_file::{self, SkipRows};
 use crate::Global;
+use crate::send::parse_coins;
 
 /// How many references a note names.
 const MOST_NAMED: usize = 10;
@@ -26,7 +29,7 @@ pub(super) struct Return {
     #[command(flatten)]
     pub(super) send: SendArgs,
     /// The end-to-end references, as the bank's statement gives them
-    #[arg(value_name = "REFERENCE", required_unless_present_any = ["references", "rejected", "report"])]
+    #[arg(value_name = "REFERENCE", required_unless_present_any = ["references", "rejected", "report", "all"])]
     pub(super) given: Vec<String>,
     /// A name for this credit, such as that of the statement. No name is ever paid twice
     #[arg(long, value_name = "NAME")]
@@ -45,9 +48,15 @@ pub(super) struct Return {
     /// A file that the bank has rejected whole, by its name or its message id. Repeat it for each
     #[arg(long, value_name = "FILE", requires = "of")]
     rejected: Vec<String>,
-    /// How many payments have come back, by the bank's statement. Any other count is refused
-    #[arg(long, value_name = "N", requires = "of")]
+    /// The bank has paid none of this payout, and never will, as when its record was lost before its files were written
+    #[arg(long, requires_all = ["of", "rows"], conflicts_with_all = ["given", "references", "report", "rejected"])]
+    all: bool,
+    /// How many payments have come back, by the bank's statement. References need it
+    #[arg(long, value_name = "N", requires_all = ["of", "total"])]
     rows: Option<usize>,
+    /// Their sum, by that statement
+    #[arg(long, value_name = "COINS", requires = "rows")]
+    total: Option<String>,
     /// The heading of the column of references, if it is not "reference"
     #[arg(long, value_name = "HEADING", requires = "references")]
     reference_column: Option<String>,
@@ -79,6 +88,48 @@ impl Return {
         }
         Ok(all)
     }
+
+    /// What has come back of the payout `of`, but for what another payment has dealt with.
+    async fn find(&self, books: &Books, records: &Records, of: &str) -> anyhow::Result<Returns> {
+        ensure!(
+            self.rows.is_some() || (self.given.is_empty() && self.references.is_none()),
+            "nothing was sent: give the --rows and the --total that the bank has paid back, by its statement. If it \
+             has not had these payments' file, it would still pay them: delete that file, and give it to --rejected"
+        );
+        let (fund, mut returned) = (&books.reader, self.returned()?);
+        if let Some(path) = &self.report {
+            returned.extend(reported(books, path, of).await?);
+        }
+        let found = match self.all {
+            true => Returns::all(fund, of).await,
+            false => Returns::find(fund, records, of, &returned).await,
+        };
+        let mut returns = found.context("nothing was sent")?;
+        if let (Some(rows), Some(total)) = (self.rows, &self.total) {
+            let (count, sum) = (returns.entries().count(), returns.total());
+            ensure!(
+                (count, sum) == (rows, parse_coins(total, &books.params)?),
+                "nothing was sent: you stated --rows {rows} and --total {total}, but {count} payments of {} are \
+                 named. Look for one that the bank has paid",
+                books.coins(sum)
+            );
+        }
+        let closed = returns.leave_out_closed(fund, &self.id).await.context("nothing was sent")?;
+        let has_file = returned.iter().any(|it| matches!(it, Returned::File(_)));
+        ensure!(
+            closed.is_empty() || !has_file || self.rows.is_some(),
+            "nothing was sent: {} of these payments have come back before, so the bank may have paid the rest of \
+             their file. Ask it. If it has paid none, state the --rows and the --total of all that you name",
+            closed.len()
+        );
+        note(&closed, "these have been credited or paid again already, and are left out");
+        Ok(returns)
+    }
+}
+
+fn note(all: &[String], words: &str) {
+    let first = &all[..all.len().min(MOST_NAMED)];
+    all.first().inspect(|_| eprintln!("note: {words} ({} in all): {first:?}", all.len()));
 }
 
 /// What the bank's report at `path` returns of the payout `of`. It says what else the report has.
@@ -93,10 +144,6 @@ async fn reported(books: &Books, path: &Path, of: &str) -> anyhow::Result<Vec<Re
     let bank =
         bank.ok_or_else(|| BankError::NoSuchPayout(of.into())).context("nothing was sent")?;
     let others = report.narrow(bank.seal).with_context(refusal)?;
-    let note = |all: &[String], words: &str| {
-        let first = &all[..all.len().min(MOST_NAMED)];
-        all.first().inspect(|_| eprintln!("note: {words} ({} in all): {first:?}", all.len()));
-    };
     note(&others, "these returns are of other payouts or payments, and are left out");
     note(
         &report.changes,
@@ -116,17 +163,7 @@ pub(super) async fn run(args: &Return, of: &str, global: &Global) -> anyhow::Res
     if fund.payment(of).await?.is_none() {
         bank_payout::require_none_lost(&books, None, global).await?;
     }
-    let mut returned = args.returned()?;
-    if let Some(path) = &args.report {
-        returned.extend(reported(&books, path, of).await?);
-    }
-    let returns = Returns::find(fund, &records, of, &returned).await.context("nothing was sent")?;
-    let count = returns.entries().count();
-    let stated = args.rows.unwrap_or(count);
-    ensure!(
-        stated == count,
-        "nothing was sent: you stated --rows {stated}, but {count} payments are named"
-    );
+    let returns = args.find(&books, &records, of).await?;
     if bank.is_given() {
         let shared = if args.latest_holders { SharedIds::PayLatest } else { SharedIds::Refuse };
         let asked = Proposing { send, id, title, shared, is_dry: args.dry_run, list: None };
@@ -138,7 +175,6 @@ pub(super) async fn run(args: &Return, of: &str, global: &Global) -> anyhow::Res
     {
         return send.open(global).await?.report_paid(paid).await;
     }
-    returns.require_open(fund).await.context("nothing was sent")?;
     if args.dry_run {
         return print(&books, &returns, global);
     }

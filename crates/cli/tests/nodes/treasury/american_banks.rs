@@ -22,6 +22,9 @@ fn a_payout_is_written_as_nacha_files_and_only_a_true_return_is_credited() {
     );
     office.write("details.csv", &DETAILS.replace(",021000021,000", ",21000021,"));
     office.refuses("ann", &dividend, "dropped its first zero");
+    office.write("details.csv", &DETAILS.replace(",000", ","));
+    office.refuses("ann", &dividend, "no account number begins with 0");
+    office.run("ann", &format!("{dividend} --no-first-zeros --dry-run"));
     office.write("details.csv", DETAILS);
     office.refuses("ann", &dividend.replace("1234567890", "123"), "--company-id takes 10");
     office.refuses("ann", &format!("{dividend} --currency EUR"), "only USD");

@@ -30,6 +30,9 @@ fn a_payout_reaches_the_banks_files_once_and_what_comes_back_is_paid_again_once(
     assert_eq!(run(&format!("{dividend} --dry-run"))["by_bank"], "15000000");
     let pending = run(&format!("{dividend} --new 2"));
     assert_eq!(run(&format!("{dividend} --new 2"))["proposal"], pending["proposal"]);
+    office.write("edited.csv", &DETAILS.replace("Ben", "Benno"));
+    let rival = format!("{dividend} --new 2").replace("details.csv", "edited.csv");
+    refuses("ann", &rival, "first have it revoked");
     refuses("ann", "treasury bank files $ --id d --out files", "no payout named");
     refuses("bob", &approve(&pending, ""), "2 new accounts and 0 changed");
     assert_eq!(
@@ -54,7 +57,8 @@ fn a_payout_reaches_the_banks_files_once_and_what_comes_back_is_paid_again_once(
     let reference = read(zoe).split_once("<EndToEndId>").unwrap().1[..15].to_owned();
 
     office.write("returned.csv", &format!("Reason;End-to-end ID\nAC04;{reference}\n"));
-    let credit = "treasury bank return $ --of d --references returned.csv --id r1";
+    let credit =
+        "treasury bank return $ --of d --references returned.csv --rows 1 --total 7.5 --id r1";
     office.run("bob", &approve(&run(credit), ""));
     assert_eq!(
         (office.balance(all[1].address).0, &run(credit)["decision"]),
@@ -67,6 +71,7 @@ fn a_payout_reaches_the_banks_files_once_and_what_comes_back_is_paid_again_once(
     );
     refuses("ann", &replace, "0 new accounts and 1 changed");
     office.run("bob", &approve(&run(&format!("{replace} --changed 1")), "--changed 1"));
+    assert_eq!(run(&format!("{replace} --changed 1"))["decision"], "already_done");
     assert!(
         read(&run("treasury bank files $ --id r2 --out files")["files"][0]).contains("FR142004")
     );
@@ -103,4 +108,121 @@ fn a_payout_reaches_the_banks_files_once_and_what_comes_back_is_paid_again_once(
     assert_eq!(support::json(office.dir(), &audit)["dividends"][0]["by_bank"], "15000000");
     office.write("books.csv", &books.replace(",15.000000,15.000000", ",14.000000,15.000000"));
     assert!(!command(office.dir(), &audit).output().unwrap().status.success());
+}
+
+/// A sole officer whose dividend `d` has left 10 coins to the bank for each of three members, in one file.
+struct Banked {
+    office: Office,
+    treasury: Address,
+    members: Vec<Member>,
+    file: String,
+    references: Vec<String>,
+}
+
+impl Banked {
+    fn new() -> Self {
+        let office = Office::on(Network::launch(1, 0, |_| ()));
+        let members = Vec::from_iter(members(3).into_iter().map(|it| Member { shares: 1, ..it }));
+        let treasury = office.create(&members);
+        office.write("details.csv", &DETAILS.replace("m00003,Cy,", "m00000,Cy,BE68539007547034"));
+        let bank = BANK.replace("rows 2", "rows 3");
+        office.run("ann", &format!("treasury dividend {treasury} 30 --id d {bank} --new 3"));
+        let files =
+            office.run("ann", &format!("treasury bank files {treasury} --id d --out files"));
+        let file = files["files"][0]["path"].as_str().unwrap().to_owned();
+        let text = std::fs::read_to_string(office.dir().join(&file)).unwrap();
+        let references = text.split("<EndToEndId>").skip(1).map(|it| it[..15].to_owned()).collect();
+        Self { office, treasury, members, file, references }
+    }
+
+    fn credit(&self, rest: &str) -> String {
+        format!("treasury bank return {} --of d {rest}", self.treasury)
+    }
+
+    /// Credits the first payment from a report, which needs no totals.
+    fn credit_first(&self) {
+        self.report(&self.references[..1]);
+        self.office.run("ann", &self.credit("--report report.xml --id first"));
+    }
+
+    fn report(&self, references: &[String]) {
+        let rows = String::from_iter(references.iter().map(|it| {
+            format!("<TxInfAndSts><OrgnlEndToEndId>{it}</OrgnlEndToEndId><TxSts>RJCT</TxSts></TxInfAndSts>")
+        }));
+        let text = format!(
+            "<Document><CstmrPmtStsRpt><OrgnlPmtInfAndSts>{rows}</OrgnlPmtInfAndSts></CstmrPmtStsRpt></Document>"
+        );
+        self.office.write("report.xml", &text);
+    }
+
+    /// What the members hold, in whole coins and in order of size.
+    fn coins(&self) -> Vec<u128> {
+        let mut all = Vec::from_iter(
+            self.members.iter().map(|it| self.office.balance(it.address).0 / 1_000_000),
+        );
+        all.sort_unstable();
+        all
+    }
+}
+
+#[test]
+fn a_slip_in_a_list_of_returns_credits_nobody_whom_the_bank_has_paid() {
+    let it = Banked::new();
+    let [first, second] = [0, 1].map(|at| &it.references[at]);
+    it.office.refuses("ann", &it.credit(&format!("{first} --id r")), "it would still pay them");
+    let stated = "--rows 1 --total 10 --id r";
+    let mistyped = first.replace("00000001", "00000002");
+    it.office.refuses("ann", &it.credit(&format!("{mistyped} {stated}")), "a typing error");
+    it.office.write("r.csv", &format!("reference,status\n{first},returned\n{second},paid\n"));
+    it.office.refuses(
+        "ann",
+        &it.credit(&format!("--references r.csv {stated}")),
+        "2 payments of 20",
+    );
+    assert_eq!(it.coins(), [0, 0, 0]);
+}
+
+#[test]
+fn a_file_with_a_credited_payment_is_not_written_again_and_its_rest_can_be_credited() {
+    let it = Banked::new();
+    it.credit_first();
+    it.office.run("ann", &format!("treasury bank files {} --id d --out again", it.treasury));
+    assert_eq!(std::fs::read_dir(it.office.dir().join("again")).unwrap().count(), 0);
+    let rest = it.credit(&format!("--rejected {} --id rest", it.file));
+    it.office.refuses("ann", &rest, "the bank may have paid the rest");
+    it.office.run("ann", &format!("{rest} --rows 3 --total 30"));
+    assert_eq!(it.coins(), [10, 10, 10]);
+}
+
+#[test]
+fn a_report_that_repeats_a_credited_return_credits_the_others_once() {
+    let it = Banked::new();
+    it.credit_first();
+    it.report(&it.references[..2]);
+    let credit = it.credit("--report report.xml --id second");
+    for decision in ["done", "already_done"] {
+        assert_eq!(it.office.run("ann", &credit)["decision"], decision);
+    }
+    assert_eq!(it.coins(), [0, 10, 10]);
+    let shown = it.office.run("ann", &format!("treasury show {}", it.treasury));
+    assert_eq!(shown["bank_pots"], json!({ "d": "10000000" }));
+}
+
+#[test]
+fn a_payout_whose_record_is_lost_still_reaches_its_members() {
+    let it = Banked::new();
+    let all = it.credit("--all --rows 3 --total 30 --id r --records nowhere");
+    let mut command = command(it.office.dir(), &it.office.words("ann", &all));
+    Ran::success(command.env("XDG_STATE_HOME", it.office.dir().join("elsewhere")));
+    assert_eq!(it.coins(), [10, 10, 10]);
+}
+
+#[test]
+fn a_shared_account_is_counted_and_a_bad_row_names_the_details_own_option() {
+    let it = Banked::new();
+    let bank = BANK.replace("rows 2", "rows 3");
+    let dividend = format!("treasury dividend {} 30 --id e {bank} --dry-run", it.treasury);
+    assert_eq!(it.office.run("ann", &dividend)["shared"], 2);
+    it.office.write("details.csv", &DETAILS.replace("m00003,Cy,", "sum,Cy,BE68539007547034"));
+    it.office.refuses("ann", &dividend, "its line to --bank-skip-rows");
 }
