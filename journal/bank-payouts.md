@@ -37,7 +37,7 @@ It drives the library, and not the commands, which two tests on real nodes cover
 
 Of 25 stories, 2 fail without the refusal after a restore, 2 without the counts of new and changed accounts, 20 if returns are paid as ordinary lists, and 7 if nothing is put back.
 
-It cannot see a wrong first account, a tampered account that hides behind an expected change, or an officer who lacks the records after a restore.
+It cannot see a wrong first account, a tampered account that hides behind an expected change, or [an officer who lacks the records](bugs/board-without-the-clerks-notes-pays-twice.md) after a restore.
 
 ## Files as people save them
 

@@ -74,6 +74,13 @@ pub enum BankError {
     )]
     Lost(String),
     #[error(
+        "you have approved {0:?} by bank, and the chain has since been restarted and lacks that payout. Ask whoever \
+         writes the bank's files. If they have written its files, they must run `treasury bank put-back --id {0}`. \
+         If nobody has, approve it again, or delete {one} and {other}",
+        one = .1[0].display(), other = .1[1].display()
+    )]
+    InDoubt(String, [PathBuf; 2]),
+    #[error(
         "no payout named {0:?} is missing from the chain, among those whose files were written from these records"
     )]
     NotLost(String),

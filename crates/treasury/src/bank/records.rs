@@ -2,22 +2,24 @@
 //!
 //! A record cannot be made again, so it lies in both before its payout is proposed or approved. It is named
 //! `ID.SEAL.record`. Before the first of its files is written, it gets a *note* named `ID.SEAL.written`, which
-//! says that the bank may have paid, whatever the chain remembers.
+//! says that the bank may have paid, whatever the chain remembers. Each approver has a note `ID.SEAL.approved`.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use marrowgate_types::{Address, Hash};
+use marrowgate_types::{Address, Hash, Timeline};
 
 use super::error::at;
 use super::fund::sealed;
+use super::returns::is_put_back;
 use super::{BankError, Fund, Record, Result};
-use crate::{Digest, Order};
+use crate::{Digest, Order, Payment};
 
 const RECORD: &str = "record";
-const NOTE: &str = "written";
+const WRITTEN: &str = "written";
+const APPROVED: &str = "approved";
 /// How the name of a file begins until it is whole. What a crash leaves has accounts, so it is not hidden.
 const UNFINISHED: &str = "unfinished-bank-file-";
 
@@ -94,14 +96,34 @@ impl Records {
 
     /// Notes that the bank may get the files of `record`.
     pub(super) fn note_written(&self, record: &Record) -> Result<()> {
+        self.note(record, WRITTEN, &self.owner)
+    }
+
+    /// Keeps `record`, and notes that this officer is about to approve it on that `timeline`.
+    pub fn note_approved(&self, record: &Record, timeline: Timeline) -> Result<()> {
+        self.note(record, APPROVED, &format!("{} {timeline}", self.owner))
+    }
+
+    /// The first note of a kind stands.
+    fn note(&self, record: &Record, ending: &str, text: &str) -> Result<()> {
         self.keep(record)?;
-        let notes = self.named(&record.header().id, record.seal(), NOTE);
+        let notes = self.named(&record.header().id, record.seal(), ending);
         let mut missing = notes.iter().filter(|it| fs::metadata(it).is_err());
-        missing.try_for_each(|path| save(path, |out| writeln!(out, "{}", self.owner)))
+        missing.try_for_each(|path| save(path, |out| writeln!(out, "{text}")))
     }
 
     /// The id and the seal of each payout whose files have been written, and which the fund lacks.
     pub(super) async fn lost(&self, fund: &impl Fund) -> Result<Vec<(String, Digest)>> {
+        self.lacking(fund, WRITTEN, |text| text == self.owner).await
+    }
+
+    /// Those of each payout that the fund lacks, and whose note with this `ending` has a text that `counts`.
+    async fn lacking(
+        &self,
+        fund: &impl Fund,
+        ending: &str,
+        counts: impl Fn(&str) -> bool,
+    ) -> Result<Vec<(String, Digest)>> {
         let mut lost = Vec::new();
         for folder in &self.folders {
             let listing = match fs::read_dir(folder) {
@@ -114,8 +136,8 @@ impl Records {
             };
             for file in listing {
                 let path = file.map_err(at(folder))?.path();
-                if let Some((id, seal)) = note_name(&path)
-                    && fs::read_to_string(&path).map_err(at(&path))?.trim() == self.owner
+                if let Some((id, seal)) = note_name(&path, ending)
+                    && counts(fs::read_to_string(&path).map_err(at(&path))?.trim())
                     && !has_seal(fund, &seal).await?
                 {
                     lost.push((id.to_owned(), seal));
@@ -125,6 +147,33 @@ impl Records {
         lost.sort();
         lost.dedup();
         Ok(lost)
+    }
+
+    /// Fails if a payout that was approved before the chain began this `timeline` is not paid, unless `order` is
+    /// such a payout. Someone else may have written its files. Any two majorities of a board share an officer, so
+    /// this stops a board that lacks that person's notes.
+    pub async fn require_none_in_doubt(
+        &self,
+        fund: &impl Fund,
+        timeline: Timeline,
+        order: Option<&Order>,
+    ) -> Result<()> {
+        let present = format!(" {timeline}");
+        let is_earlier =
+            |text: &str| text.strip_prefix(&self.owner).is_some_and(|it| it != present);
+        let doubts = self.lacking(fund, APPROVED, is_earlier).await?;
+        let own = order.and_then(|it| it.kind.bank()).map(|it| it.seal);
+        if order.is_some_and(is_put_back) || doubts.iter().any(|it| Some(it.1) == own) {
+            return Ok(());
+        }
+        for (id, seal) in doubts {
+            // A corrected proposal may have been paid in its place.
+            if fund.view::<Option<Payment>>("payment", &id).await?.is_none() {
+                let notes = self.named(&id, seal, APPROVED);
+                return Err(BankError::InDoubt(id, notes));
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the fund lacks a payout whose files have been written, unless `order` is such a payout.
@@ -147,8 +196,8 @@ async fn has_seal(fund: &impl Fund, seal: &Digest) -> Result<bool> {
     }
 }
 
-fn note_name(path: &Path) -> Option<(&str, Digest)> {
-    let stem = path.file_name()?.to_str()?.strip_suffix(NOTE)?.strip_suffix('.')?;
+fn note_name<'a>(path: &'a Path, ending: &str) -> Option<(&'a str, Digest)> {
+    let stem = path.file_name()?.to_str()?.strip_suffix(ending)?.strip_suffix('.')?;
     let (id, seal) = stem.rsplit_once('.')?;
     Some((id, seal.parse::<Hash>().ok()?.0))
 }

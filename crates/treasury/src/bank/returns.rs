@@ -35,7 +35,7 @@ pub struct Returns {
     entries: Vec<Entry>,
 }
 
-fn is_put_back(order: &Order) -> bool {
+pub(super) fn is_put_back(order: &Order) -> bool {
     matches!(order.kind, PaymentKind::Banked(Banked { is_put_back: true, .. }))
 }
 

@@ -44,7 +44,7 @@ if not CONTROL and not coop.do("show")["dividends"]:
     assert files("second") == first
     assert [float(row["dividends"]) for row in coop.table("totals")] == [300, 300, 300]
     bens = re.findall(r"<EndToEndId>(.*?)<", first)[first.index("Ben") > first.index("Ada")]
-    coop.do("bank return", bens, "--of", "d", "--id", "r")
+    coop.do("bank return", bens, "--of", "d", "--rows", 1, "--total", 300, "--id", "r")
     assert coop.coins(coop.account(1002)) == 300
 coins = [coop.coins(coop.account(member)) for member in (1001, 1003)]
 verdict(coins != [0, 300], "a member whom the bank has paid was paid again", "everyone has their part once")

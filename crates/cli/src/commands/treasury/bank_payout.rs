@@ -147,8 +147,10 @@ pub(super) async fn require_none_lost(
     order: Option<&Order>,
     global: &Global,
 ) -> anyhow::Result<()> {
-    let checked = records(books, global).await?.require_none_lost(&books.reader, order).await;
-    checked.context("nothing was sent")
+    let (records, timeline) =
+        (records(books, global).await?, books.client.status().await?.timeline);
+    records.require_none_lost(&books.reader, order).await.context("nothing was sent")?;
+    records.require_none_in_doubt(&books.reader, timeline, order).await.context("nothing was sent")
 }
 
 impl BankArgs {
@@ -363,8 +365,10 @@ impl Novelties {
         let (comparison, mut notes) =
             (Comparison::of(&books.reader, records, record).await?, Notes::default());
         describe(record, &comparison, &mut notes);
-        let accepted =
-            comparison.require([self.new, self.changed]).and_then(|()| records.keep(record));
+        let timeline = books.client.status().await?.timeline;
+        let accepted = comparison
+            .require([self.new, self.changed])
+            .and_then(|()| records.note_approved(record, timeline));
         if accepted.is_ok() {
             notes.text.add_each(
                 "record",
