@@ -52,3 +52,11 @@ So the waste is gone, but a lone producer's wait has not moved: its extensions w
 Streaming a block's order was not built, since it could save only the 120 to 270 ms that this day's transactions take to apply, and their commit. A profile of execution was flat: checking claims' keys took about 6%, and no other function more.
 
 In the simulator, one of four producers has a third of the others' speed during a flood of calls. It stays within a block of them, and every block names just what its parent planned.
+
+## The floors were still too high
+
+On 60 slow machines the large day collapsed at the dividend's landing, although every producer reported no room. Each block still folded 130,000 to 180,000 credits and ran 19,500 released calls, since those were the shares that need no extension.
+That took 2.6 to 3.1 s by the clock, so no block was streamed, rounds timed out, and only the members' capacity was cut.
+
+In the large profile a block without extensions now folds for a sixty-fourth of its slot, where it was a sixteenth. Its lines have a twentieth, where they had two or three tenths. The default profile is unchanged.
+The cost is that a chain with no room at all takes about 700 blocks to fold 25 million credits, and payments to members are dearer until then.
