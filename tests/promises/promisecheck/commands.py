@@ -64,7 +64,9 @@ class Commands:
     async def create(self, name: str, members: list[Member], keep_place: bool = False) -> Treasury:
         """The steward's treasuries are reserved at first. Without that, tips decide their turns."""
         sheet = self.sheet(name, members)
-        options = ["--json", *totals(it.shares for it in members)]
+        usage = await self.run(self.sender.node(), "create", "--help") or ""
+        # Release 0.3.0 has no control totals.
+        options = ["--json", *(totals(it.shares for it in members) if "--total-shares" in usage else ())]
         for _ in range(3):
             if output := await self.run(self.sender.node(), "create", sheet, *options):
                 made = json.loads(output)
