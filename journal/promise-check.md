@@ -298,3 +298,47 @@ On cores of their own both held. The probe still learns of relief only from the 
 
 After the fix of F982, four held, and `disasters` reported two transfers that every node had refused but that a block held. Both had been accepted before the disks were lost, and had failed as `not_a_key`.
 They were sent again to the restored chain, which rightly said `denied`. That chain's record lacks the first tries, so the check now passes over what had failed in a block of the backup. All 68 checks then hold on the same record.
+
+## Tokens, vouching and parts
+
+Voting and execution had changed, and the ledger had gained tokens. The unchanged checker passed both of CI's runs, so it needed no new rule. But it could not have seen three things:
+
+| Gap | Now |
+| --- | --- |
+| It knew no tokens | Two issuers pay interest to every holder by long calls, while holders send and overdraw. The model was written from the manual alone, and agreed with the ledger in its first run |
+| Among four producers a majority is a final quorum, and no fault made finality need a producer that was behind | the fault `slowed`, best with `--producers 7` |
+| It could only upgrade all nodes at once | `--roll-from` |
+
+No route lists a token's holders. So each payout returns the supply and the sum of the balances that it listed, and the model knows both. A node whose burns left the supply unchanged broke two checks 67 times in 12 s of load.
+Tokens are set up inside the load, so CI's first run is no longer: 191 s, against 220 s before, on a busy machine.
+
+**The runs** shared 32 cores whose load was 45 to 120. The first five were at `a3a63245`, and the rest at `26de1373`.
+
+| Run | Blocks | Transactions | Faults | Result |
+| --- | ---: | ---: | ---: | --- |
+| CI's first | 812 | 47,904 | 17 | held |
+| CI's second, and its restored chain | 653, 717 | 30,167, 25,274 | 9, 1 | held |
+| tokens, seed 2 | 241 | 2,573 | 3 | held |
+| slowed producers, killed leaders, cuts and wipes, seed 11 | 574 | 31,609 | 12 | held |
+| from 0.5.0, seed 7 | 451 | 16,753 | 31 | one false alarm: the check expected another shape of the change of rules |
+| from 0.5.0, seed 8, isolated | 577 | 28,821 | 29 | held |
+| CI's first, with tokens | 713 | 45,274 | 18 | held |
+| seven producers, fast profile, two doomed, seed 13 | 368 | 52,230 | 11 | held |
+| from 0.3.0, seed 4 | 172 | 4,248 | 7 | held |
+| attached to seven producers beside the bench, seed 12 | 261 | 18,107 and 799,120 | by hand | held, as did the bench and the audit |
+
+Three earlier tries were given up for the recorder's own faults. It took 0.5.0's 404 for a basis as a bad reply, and it proposed rules 6 with the old commands. It also gave control totals to 0.3.0, so `run-all upgrade` could not start.
+
+**The usual load is too light to be run in parts**, which need about 1,500 transfers in a block. So only the last run checked those, with the bench's 4,000 a second beside it. There a quarter of the streamed blocks were run again. Under the bench alone, 1 of 53 was.
+In that run, one producer's thread for execution was starved and two others were killed. Finality went on, with the laggard 10 blocks behind. Then all were killed and one was wiped. At first only the laggard and the follower came back with those final blocks, and all ended on them.
+Eight leaders were then killed or paused late in the slot before their own.
+
+Three more runs had only the bench's checks, at 3,000 a second:
+
+| Faults, by hand | Result |
+| --- | --- |
+| 50,000 calls to a locked contract; a needed producer slowed; all killed; two wiped; 150 readers of whole blocks at one node | 0 violations. That node's balances, health and metrics came within 0.5 s. While a majority needed the starved producer, no block came for over 15 s, as the manual allows |
+| 50,000 such calls; from 0.5.0 and back, after SIGKILL too; one producer killed and wiped; the move to rules 6 with two nodes still old | 50 acknowledged transactions were lost. The 20 that the bench listed were the wiped producer's, which the manual allows, and the audit passed |
+| the same without the calls and the wipe, to tell the wipe from the move | 0 violations |
+
+**`producers` misleads while finality rests on a laggard.** It counts only healthy producers. So as blocks became final in every slot, it said "Nothing can go on until a majority runs" among four, and among seven it named an emergency restart. That is still open.
