@@ -223,6 +223,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [large-day-on-one-node](large-day-on-one-node.md) | What does the surge cost one node, and how does a newcomer fetch 25 million members in time? |
 | [real-members](real-members.md) | How does the bench behave as members do, from several machines, and what does 0.5.0 then carry? |
 | [large-day-on-rules-6](large-day-on-rules-6.md) | Where does the large day stand with real members on 60 machines, and what gives way first? |
+| [large-day-with-streaming](large-day-with-streaming.md) | Where does the large day stand once blocks run ahead of their proposal, and do shorter slots help? |
 | [staying-at-a-node](staying-at-a-node.md) | How does a late payment choose its node without jamming the laggards? |
 | [runs-of-the-first-release](runs-of-the-first-release.md) | What were the figures of release 0.1.0, and their methods? |
 | [runs-of-later-releases](runs-of-later-releases.md) | What were those of 0.2.0 and 0.3.0? |

@@ -102,7 +102,7 @@ class Run:
 
         self.loads, nodes = machines("load*"), machines("node*")
         self.start_s = self.said("The load begins")[0]
-        self.end_s = (self.said("The load is over") or [self.loads[0].log[-1][0]])[0]
+        self.end_s = (self.said("The load is over") or [self.loads[0].samples[-1]["at_s"]])[0]
         self.whole = Phase("the whole load", self.start_s, self.end_s)
         self.producers = [it for it in nodes if any(at_s < self.start_s for at_s, _ in it.rounds.values())]
         self.blocks = [it for it in self.find_blocks() if self.whole.holds(it.slot_s)]

@@ -167,9 +167,9 @@ def executor_of(machine: Machine, phase: Phase) -> dict[str, float]:
     grown = machine.grown(phase)
     if not (slots := grown["wall_ms"] / 2000):
         return {}
-    jobs = [1000 * grown[f"job_seconds_sum{{job={it}}}"] for it in ["begin", "execute"]]
+    jobs = [1000 * grown[f"job_seconds_sum{{job={it}}}"] for it in ["begin", "part", "execute"]]
     figures = [*jobs, grown["run.execute"], grown["queued.execute"]]
-    names = ["ahead of the slot", "after the proposal", "its two threads on a core", "queued for one"]
+    names = ["long work", "in parts", "after the proposal", "its two threads on a core", "queued for one"]
     return {name: ms / slots for name, ms in zip(names, figures, strict=True)}
 
 
