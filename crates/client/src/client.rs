@@ -239,17 +239,25 @@ mod tests {
 
     #[test]
     fn pauses_grow_and_differ_though_the_node_names_a_short_one() {
-        let busy = || Problem::new(ErrorCode::Busy, "full").retry_after_ms(100).into();
-        let mut backoff = Client::new("http://127.0.0.1:1").unwrap().backoff();
-        let (mut failing_for, mut pauses) = (Duration::ZERO, Vec::new());
-        while failing_for < PATIENCE * 2 / 3 {
-            backoff.failing_since = Instant::now().checked_sub(failing_for);
-            failing_for += *pauses.push_mut(backoff.after(busy()).unwrap());
+        let longest =
+            [(ErrorCode::NotReady, LONGEST_PAUSE), (ErrorCode::Busy, LONGEST_PAUSE_IF_BUSY)];
+        for (code, longest) in longest {
+            let refusal = || Problem::new(code, "later").retry_after_ms(100).into();
+            let mut backoff = Client::new("http://127.0.0.1:1").unwrap().backoff();
+            let (mut failing_for, mut pauses) = (Duration::ZERO, Vec::new());
+            while failing_for < PATIENCE * 2 / 3 {
+                backoff.failing_since = Instant::now().checked_sub(failing_for);
+                let pause = *pauses.push_mut(backoff.after(refusal()).unwrap());
+                assert!(
+                    pause <= (failing_for / 4).clamp(USUAL_PAUSE, longest) * 5 / 4,
+                    "{pauses:?}"
+                );
+                failing_for += pause;
+            }
+            assert!(pauses.len() < 25 && pauses[0] >= Duration::from_millis(100), "{pauses:?}");
+            assert_eq!(pauses.last() > Some(&(LONGEST_PAUSE * 5 / 4)), code == ErrorCode::Busy);
+            assert!(pauses.windows(2).skip(16).any(|pair| pair[0] != pair[1]));
         }
-        assert!(pauses.len() < 25 && pauses[0] >= Duration::from_millis(100), "{pauses:?}");
-        assert!(pauses.iter().all(|&it| it <= failing_for / 4 * 5 / 4));
-        assert!(pauses.last() > Some(&(LONGEST_PAUSE * 5 / 4)), "{pauses:?}");
-        assert!(pauses.windows(2).skip(16).any(|pair| pair[0] != pair[1]));
     }
 
     #[test]
