@@ -278,8 +278,9 @@ fn officers_who_run_one_nameless_withdrawal_pay_it_once_whenever_they_do() {
 fn reading_the_registers_storage_gives_what_its_views_give() {
     let (office, all) = (Office::open(), members(2_500));
     let treasury = office.create(&all);
-    // The id m00003 passes to another member, and nobody leaves.
-    office.run("ann", &format!("treasury rename {treasury} m00003 renamed"));
+    // The id m00003 passes to another member. After a second rename, only its trace shows that.
+    office.run("ann", &format!("treasury rename {treasury} m00003 interim"));
+    office.run("ann", &format!("treasury rename {treasury} interim renamed"));
     office.run("ann", &format!("treasury rename {treasury} m00004 m00003"));
     let client = office.network.client(0);
     let reader = block_on(Reader::open(&client, treasury)).unwrap();
