@@ -24,7 +24,7 @@ pub(crate) const SECRETS: Map<String, SecretBallot> = Map::new(b'%');
 const CAST: Map<(u32, Address), Cast> = Map::new(b'&');
 /// The same for the votes that another key's has displaced.
 #[collection]
-const SET_ASIDE: Map<((u32, Address), Depth), Cast> = Map::new(b'.');
+const SET_ASIDE: Map<((u32, Address), Depth), Cast> = Map::new(b'<');
 /// The rows for which another key has voted than the one in the roll.
 #[collection]
 pub(crate) const REPLACED: Map<(u32, Address), ()> = Map::new(b',');

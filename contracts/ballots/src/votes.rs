@@ -22,7 +22,7 @@ const VOTES: Map<(u32, Address), Vote> = Map::new(b'v');
 
 /// The votes that one with another key has replaced, the latest first. They count if that key proves to be another's.
 #[collection]
-const DISPLACED: Map<((u32, Address), Depth), Vote> = Map::new(b'-');
+const DISPLACED: Map<((u32, Address), Depth), Vote> = Map::new(b'>');
 
 /// The place of a vote in [`DISPLACED`]. It counts down.
 pub(crate) type Depth = u32;
