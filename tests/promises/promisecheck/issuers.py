@@ -44,7 +44,7 @@ class Issuers:
         return rng.choice(self.keys).sign(call)
 
     def transfers(self) -> list[Signed]:
-        """One goes to a new holder, and the poor key's three together overdraw."""
+        """Some go to a new holder or to an issuer, and the poor key's three together overdraw."""
         rng, token = self.rng, self.rng.choice(self.tokens)
         payees = [*rng.choices(self.holders, k=2), *[token] * (rng.random() < 0.3)]
         if rng.random() < 0.1:

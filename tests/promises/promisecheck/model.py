@@ -370,6 +370,7 @@ class Model:
                 self.reached["deposits under a lock"] += self.locked.at(action.to, self.height)
         elif isinstance(action, api.TransferToken):
             has_paid = life.paid == life.size_units * self.price
+            succeeds = succeeds and not self.tokens.strands(action)
             succeeds = succeeds and has_paid and self.tokens.transfer(self.height, sender, action)
             self.reached["token transfers" if succeeds else "token transfers that failed"] += 1
             self.reached["token transfers during a payout"] += self.locked.at(action.token, self.height)

@@ -39,6 +39,10 @@ class Tokens:
             return False
         return not self.of(spent.token).at(transaction.sender, height)
 
+    def strands(self, action: api.Action) -> bool:
+        """Whether it transfers tokens to a contract. Issuers are the only ones that are tried."""
+        return isinstance(action, api.TransferToken) and action.to in self.supplies.changes
+
     def transfer(self, height: int, sender: str, transfer: api.TransferToken) -> bool:
         amount = int(transfer.amount)
         if is_covered := self.of(transfer.token).at(sender, height) >= amount:

@@ -44,7 +44,9 @@ def attached_tokens_leave_the_supply(model: Model) -> None:
 
 @caught_by(TOKENS)
 def a_failed_payout_lands(model: Model) -> None:
-    last_outcome(model, payouts(model, "failed")[0][0])[1].status = "succeeded"
+    # One that was cancelled could have succeeded, and then it is the cancel that is wrong.
+    life = next(life for life, _ in payouts(model, "failed") if not life.cancelled)
+    last_outcome(model, life)[1].status = "succeeded"
 
 
 @caught_by("outputs_match_one_piece")

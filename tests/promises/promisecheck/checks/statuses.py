@@ -77,6 +77,7 @@ def refusals_have_cause(model: Model) -> Evidence:
                 "denied": verdict.code == "denied"
                 and could_be_denied(model, transaction, seen, anywhere.before(read.answered)),
                 "expired": transaction.expires is not None,
+                "bad_request": model.tokens.strands(transaction.action),
                 "cannot_pay": transaction.sender == model.setup.poor or unfunded,
             }
             if not possible.get(verdict.code):
