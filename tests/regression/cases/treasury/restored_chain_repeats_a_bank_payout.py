@@ -35,6 +35,7 @@ net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
 
 coop.do("move-shares", 1001, 1003, 5, "--id", "gift")
+assert CONTROL or "bank put-back --id d" in coop.run("dividend", 900, "--id", "e", "--dry-run").stderr
 for again in ((), bank):
     said = coop.run("dividend", 900, "--id", "d", *again).stderr
     assert CONTROL or "bank put-back --id d" in said or coop.coins(coop.account(1001)) > 0

@@ -153,6 +153,17 @@ pub(super) async fn require_none_lost(
     records.require_none_in_doubt(&books.reader, timeline, order).await.context("nothing was sent")
 }
 
+/// What [`require_none_lost`] would say of `order`, for a dry run.
+pub(super) async fn lost_in_the_way(
+    books: &Books,
+    order: &Order,
+    global: &Global,
+) -> Option<String> {
+    order.kind.has_rows().then_some(())?;
+    let refusal = require_none_lost(books, Some(order), global).await.err()?;
+    Some(refusal.root_cause().to_string())
+}
+
 impl BankArgs {
     pub(super) fn is_given(&self) -> bool {
         self.bank.is_some()

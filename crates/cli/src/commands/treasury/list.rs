@@ -253,6 +253,7 @@ async fn report_dry_run(
         None => pay::shortfall(books, &ahead, order).map(|(_, words)| words),
     };
     run.obstacles.extend(obstacle);
+    run.obstacles.extend(super::bank_payout::lost_in_the_way(books, order, global).await);
     run.report(|notes| notes.print(global))
 }
 
