@@ -14,10 +14,10 @@ use crate::{PAYMENTS, lists, pots, rows};
 
 /// The id of the payout that has each seal.
 #[collection]
-const SEALED: Map<Digest, String> = Map::new(b'S');
+const SEALED: Map<Digest, String> = Map::new(b'D');
 /// By a seal and a row's address on the record date.
 #[collection]
-const RETURNED: Map<(Digest, Address), ()> = Map::new(b'Z');
+const RETURNED: Map<(Digest, Address), ()> = Map::new(b'F');
 
 pub(crate) fn sealed(seal: &Digest) -> Option<Payment> {
     PAYMENTS.get(&SEALED.get(seal)?)
