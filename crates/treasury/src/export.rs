@@ -33,6 +33,8 @@ pub struct Dividend {
     pub remainder: Amount,
     /// The sum of the rows' shares.
     pub total_shares: u128,
+    /// Whether a row without an address is the bank's. Otherwise an early register had that member.
+    is_banked: bool,
     holdings: Vec<Holding>,
     ids: String,
 }
@@ -109,7 +111,18 @@ impl Gathered {
         }
         holdings.sort_unstable_by(|one, other| one.id(&ids).cmp(other.id(&ids)));
         let remainder = amount - paid - withheld;
-        Ok(Dividend { amount, paid, withheld, terms, remainder, total_shares, holdings, ids })
+        let is_banked = kind.bank().is_some();
+        Ok(Dividend {
+            amount,
+            paid,
+            withheld,
+            terms,
+            remainder,
+            total_shares,
+            is_banked,
+            holdings,
+            ids,
+        })
     }
 }
 
@@ -145,7 +158,7 @@ impl Dividend {
                 out,
                 "{},{},{shares},{}",
                 escape(id),
-                paid_to(address),
+                if self.is_banked { paid_to(address) } else { address.to_string() },
                 (paid + withheld).to_coins(decimals)
             )?;
             if withholds {
