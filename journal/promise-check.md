@@ -327,6 +327,9 @@ Tokens are set up inside the load, so CI's first run is no longer: 191 s, agains
 | from 0.3.0, seed 4 | 172 | 4,248 | 7 | held |
 | attached to seven producers beside the bench, seed 12 | 261 | 18,107 and 799,120 | by hand | held, as did the bench and the audit |
 
+At `68c65e67`, CI's first run (48,217 transactions, 20 faults) and seven producers with seed 14 (13,061 and 6) broke `refusals_have_cause` 98 and 65 times.
+The ledger had just begun to refuse a transfer of tokens to a contract, as the manual says. Once the checker knew that rule, all 70 checks held on both records.
+
 Three earlier tries were given up for the recorder's own faults. It took 0.5.0's 404 for a basis as a bad reply, and it proposed rules 6 with the old commands. It also gave control totals to 0.3.0, so `run-all upgrade` could not start.
 
 **The usual load is too light to be run in parts**, which need about 1,500 transfers in a block. So only the last run checked those, with the bench's 4,000 a second beside it. There a quarter of the streamed blocks were run again. Under the bench alone, 1 of 53 was.
