@@ -9,7 +9,7 @@ that is larger than the packs.
 
 from pathlib import Path
 
-from harness.addresses import decode, someone
+from harness.addresses import as_stored, decode, someone
 from harness.case import CONTROL, say, until, verdict
 from harness.churning import churn
 from harness.net import Net
@@ -27,7 +27,7 @@ while not packs or not all(it.with_suffix(".index").exists() for it in packs):
         net.start(1)
     assert net.reach(max(40, net.height() + 8), 1)
     net.stop(1)
-    packs = [it for it in net.files(1, "state-*.pack") if decode(someone("77")) in it.read_bytes()]
+    packs = [it for it in net.files(1, "state-*.pack") if as_stored(decode(someone("77"))) in it.read_bytes()]
 fault = [
     "strace",
     "-Dfqq",
