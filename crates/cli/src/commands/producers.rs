@@ -72,8 +72,12 @@ fn survival(chain: &ChainInfo) -> String {
     )
 }
 
-fn way_on(finality: i32, blocks: i32) -> &'static str {
-    match (finality, blocks) {
+/// The margins leave out the `late` producers, which still vote.
+fn way_on(finality: i32, blocks: i32, late: i32) -> &'static str {
+    match (finality + late, blocks + late) {
+        (0.., _) if finality < 0 => {
+            "\nFinality rests on producers that are slow or behind. Mend those, or bring others back."
+        }
         (_, ..0) => {
             "\nNothing can go on until a majority runs. One whose key still exists can be set up anew."
         }
@@ -121,6 +125,23 @@ impl Display for Report<'_> {
         }
         let (finality, blocks) = (self.0.margin, self.0.block_margin);
         writeln!(f, "\nMargin: {}; {}.", margin(finality, "finality"), margin(blocks, "blocks"))?;
-        write!(f, "{}{}", survival(self.1), way_on(finality, blocks))
+        let late = self.0.producers.iter().filter(|it| matches!(&*it.condition, "slow" | "behind"));
+        write!(f, "{}{}", survival(self.1), way_on(finality, blocks, late.count() as i32))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_producer_that_is_only_late_is_no_reason_for_a_restart() {
+        // Of four, one is dead and one slow. Of seven, two are dead and one is behind.
+        for (finality, blocks) in [(-1, -1), (-1, 0)] {
+            assert!(way_on(finality, blocks, 1).contains("slow or behind"));
+        }
+        assert!(way_on(-1, -1, 0).contains("Nothing can go on"));
+        assert!(way_on(-2, -1, 1).contains("chain restart"));
+        assert_eq!(way_on(0, 1, 1), "");
     }
 }
