@@ -228,7 +228,7 @@ impl<'a> Session<'a> {
         let id = transaction.id();
         eprintln!("sending transaction {id}");
         advice.inspect(|advice| eprintln!("{advice}"));
-        match self.follow(id, Some(&transaction), until).await {
+        match Box::pin(self.follow(id, Some(&transaction), until)).await {
             Err(error) if error.code() == Some(ErrorCode::CannotPay) => {
                 let (client, address) = (self.client.at(Level::Confirmed), self.signer.address());
                 if let Some(Tokens { token, amount }) = transaction.body().action.tokens() {
@@ -309,7 +309,7 @@ impl<'a> Session<'a> {
 
     /// Follows a transaction that a block already holds, as far as `--wait` says.
     pub(crate) async fn join(&self, id: TxId) -> anyhow::Result<TransactionInfo> {
-        Ok(self.follow(id, None, self.args.wait).await?)
+        Ok(Box::pin(self.follow(id, None, self.args.wait)).await?)
     }
 
     async fn follow(

@@ -125,14 +125,15 @@ impl Client {
     ) -> Result<TransactionInfo> {
         let (id, deadline) = (transaction.id(), wait.deadline(self));
         let (transactions, began) = (std::slice::from_ref(transaction), Instant::now());
-        match deadline.run(id, self.submit_held(transaction, wait)).await? {
+        // Boxed, since every caller's future would otherwise hold these, and an unoptimised build copies that on its stack.
+        match deadline.run(id, Box::pin(self.submit_held(transaction, wait))).await? {
             Some(info) if info.outcome().has_ended_at(wait.level) => return Ok(info),
             Some(info) => progress(&info),
             None => {}
         }
-        let ended = deadline
-            .run(id, self.waiting(wait).watch((id, began), transactions, wait.level, progress))
-            .await;
+        let waiting = self.waiting(wait);
+        let watch = Box::pin(waiting.watch((id, began), transactions, wait.level, progress));
+        let ended = deadline.run(id, watch).await;
         ended.map_err(|error| error.leaves_unknown(id))
     }
 

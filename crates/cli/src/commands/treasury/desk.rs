@@ -130,8 +130,9 @@ impl Desk<'_> {
         if let Some(id) = self.books.running_as(&call, signer.address()).await? {
             return self.follow_payment(under_way(id)).await;
         }
-        let attempt =
-            self.ask(next_attempt(client, self.treasury, signer.address(), order)).await?;
+        let attempt = self
+            .ask(Box::pin(next_attempt(client, self.treasury, signer.address(), order)))
+            .await?;
         let ahead = Ahead::read(&self.books.reader).await?;
         // Asked last, so that a payment which lands meanwhile is not missed.
         let paid = self.books.reader.payment(&order.id).await?;
@@ -243,7 +244,7 @@ impl Desk<'_> {
         call: Call,
     ) -> anyhow::Result<()> {
         let Session { client, signer, .. } = &self.session;
-        let attempt = next_attempt(client, self.treasury, signer.address(), order);
+        let attempt = Box::pin(next_attempt(client, self.treasury, signer.address(), order));
         let Attempt::Send(nonce) = self.ask(attempt).await? else {
             bail!("nothing was sent: the new id {:?} is in use", order.id)
         };
