@@ -1,0 +1,26 @@
+# A slow processor's delay is no queue
+
+## The problem
+
+[Timed against 0.5.0](timed-against-0.5.0.md), `slow-voter` had a p99 of 18 to 29 s, where 0.5.0 had 3.1 to 3.8. The admitted waited under 4 s, and the rest were refused as full.
+
+The first guess was that capacity had been cut to the slow producer. It had not: capacity was 4 to 5 million units, and the load about 2.4.
+But each batch took about 330 ms to be acknowledged. Since the halt on thin links was mended, the window of flow control waits for a final quorum, and takes any delay over 120 ms for a queue.
+A producer with a quarter of its time checks every batch late, however few are sent, and it now runs a block's parts meanwhile. So the window fell to its least, and intake followed.
+
+## The options
+
+These are `slow-voter` for 30 s with 60,000 accounts, in development builds with AVX-512 IFMA. The slow producer had less than its quarter, to stand for the slower processor that showed the fault.
+Each is one run, and every answer was checked. Those of the first column were made beside other work, and the second side by side on a quiet machine.
+
+| p99, s; refusals | 17% of its time | 12% |
+| --- | --- | --- |
+| As it was | 7.2; 198,000 | 9.6; 176,000 |
+| Wait only for a majority, as 0.5.0 does. That brings back the halt on a thin link | 2.46; none | |
+| Excuse any straggler up to 600 ms. Two of the simulator's thin-link stories then failed | 2.21; none | |
+| **Excuse only one that claims under half the capacity of the others** | **2.30; none** | **2.74; 4,000** |
+
+On the quiet machine, 17% was too mild to show the fault: 2.31 s before and 2.29 after.
+
+Capacity tells the two causes apart because a thin link does not lower it. A producer that lies about it gains only the 600 ms.
+A producer whose link is thin and whose processor is slow too gets the longer queue on its line, which was not tried.
