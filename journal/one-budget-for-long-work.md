@@ -53,10 +53,14 @@ Streaming a block's order was not built, since it could save only the 120 to 270
 
 In the simulator, one of four producers has a third of the others' speed during a flood of calls. It stays within a block of them, and every block names just what its parent planned.
 
-## The floors were still too high
+## Lower floors did not help
 
 On 60 slow machines the large day collapsed at the dividend's landing, although every producer reported no room. Each block still folded 130,000 to 180,000 credits and ran 19,500 released calls, since those were the shares that need no extension.
 That took 2.6 to 3.1 s by the clock, so no block was streamed, rounds timed out, and only the members' capacity was cut.
 
-In the large profile a block without extensions now folds for a sixty-fourth of its slot, where it was a sixteenth. Its lines have a twentieth, where they had two or three tenths. The default profile is unchanged.
-The cost is that a chain with no room at all takes about 700 blocks to fold 25 million credits, and payments to members are dearer until then.
+The guess was that those floors were the cause. So in the large profile a block without extensions folded for a sixty-fourth of its slot, and not a sixteenth. Its lines had a twentieth, and not two or three tenths.
+
+In a second run, on other machines, a block then folded 47,000 credits and ran 4,750 calls, which took 0.3 to 1.2 s. **The surge collapsed all the same**, since the members' own transactions took 1.5 to 3 s a block.
+And on a calm chain only one of the waiting computations began in each block, where about ten had, so 499 took 430 s and not 95. Extensions did not begin them, and why was not traced. The ledger's test of many starts has no large heaps, and did not show it.
+
+So the change was taken out, and lies in [experiments/lower-floors](../experiments/lower-floors). The floors still take longer than a slot on such machines, so they will matter once the members' transactions fit.

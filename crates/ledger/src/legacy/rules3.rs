@@ -33,7 +33,7 @@ fn ahead(block: &mut Block) -> Result<()> {
     world.accounts.fold(shares::twice_staged(world).min(most) + fresh)?;
     let size = 4 * shares::tenth(world);
     block.effort = Effort::new(&block.world, 0);
-    helping(block, size, (size, size), |block| block.run_continuations(true))?;
+    helping(block, size, size, |block| block.run_continuations(true))?;
     block.effort = Effort::new(&block.world, block.effort.spent().saturating_sub(size));
     Ok(())
 }

@@ -217,7 +217,7 @@ fn steps_on_large_modules_take_effort_from_calls_but_leave_them_some() {
 
 #[test]
 fn at_scale_new_calls_have_what_the_rest_of_the_block_leaves() {
-    assert_eq!([Rules::CURRENT, Rules::FIFTH].map(ninths_for_new_calls), [[9, 7, 8], [9, 7, 3]]);
+    assert_eq!([Rules::CURRENT, Rules::FIFTH].map(ninths_for_new_calls), [[9, 7, 6], [9, 7, 3]]);
 }
 
 /// Alone, beside a step, and beside a line too.
@@ -305,21 +305,18 @@ fn cheap_calls_to_a_locked_contract_take_no_room_from_dearer_ones() {
 }
 
 #[test]
-fn at_scale_a_line_gives_way_after_a_heavy_block_or_is_left_to_extensions() {
+fn at_scale_a_line_gives_way_for_one_block_after_a_heavy_one() {
     let ordinary_units = Units(24_000_000);
-    let released_after = |rules, calls, extensions, parts: u64| {
+    let released_after = |rules, calls| {
         let mut chain = funded_under(rules, Params { ordinary_units, ..Params::default() });
         let call = burning(puppets(&mut chain, 1, 0)[0]);
         send_many(&mut chain, calls, &call);
         chain.block();
-        chain.extensions = extensions;
-        [(); 2].map(|()| (parts * calls_run(&mut chain).1 + MOST_IN_ALL / 2) / MOST_IN_ALL)
+        [(); 2].map(|()| (9 * calls_run(&mut chain).1 + MOST_IN_ALL / 2) / MOST_IN_ALL)
     };
-    let ninths = [30_000, 120_000].map(|calls| released_after(Rules::FIFTH, calls, 0, 9));
-    assert_eq!(ninths, [[6, 6], [2, 6]]);
-    let eighteenths = [(30_000, 0), (120_000, 0), (120_000, 1)]
-        .map(|(calls, extensions)| released_after(Rules::CURRENT, calls, extensions, 18));
-    assert_eq!(eighteenths, [[1, 1], [1, 1], [5, 5]]);
+    for (rules, ninths) in [(Rules::CURRENT, [[3, 3], [2, 3]]), (Rules::FIFTH, [[6, 6], [2, 6]])] {
+        assert_eq!([30_000, 120_000].map(|calls| released_after(rules, calls)), ninths);
+    }
 }
 
 #[test]

@@ -113,10 +113,7 @@ fn at_scale_most_folding_is_left_to_extensions_and_none_of_it_changes_a_balance(
             assert!((0..100_000).step_by(997).all(|it| chain.balance(member(it)).0 == 1));
             folded.len()
         });
-    assert!(
-        (16..=18).contains(&bare) && extended == 1 && before >= 4,
-        "{bare} {extended} {before}"
-    );
+    assert!((5..=7).contains(&bare) && extended == 1 && before >= 4, "{bare} {extended} {before}");
 }
 
 #[test]

@@ -40,17 +40,12 @@ pub(crate) struct Shares {
     /// The same, and up to three tenths at scale, or half of that if calls are ready. From rules 6 on,
     /// extensions fold instead.
     folding: u64,
-    /// What a block then folds without any: that sixteenth, and down to a quarter of it at scale.
-    bare_folding: u64,
     /// The steps: four tenths, and down to two at scale, where extensions give them more. Half of that
     /// if calls are ready.
     pub(crate) steps: u64,
     /// The steps and the lines together: six tenths, so that a line moves faster than calls run without one.
     /// At scale that falls to three, which leaves new transactions over four, and extensions give the lines more.
     pub(crate) helping: u64,
-    /// The most of that for the lines. From rules 6 on it falls to a twentieth of the slot at scale, so
-    /// that producers without room give their time to new transactions.
-    bare_lines: u64,
     /// Each further helping: two tenths, since a node cannot leave one half done.
     pub(crate) extension: u64,
     /// The most for new transactions: five tenths, and more at scale.
@@ -77,19 +72,12 @@ impl Shares {
         let is_short = world.charter.params.block_time_ms < SHORT_SLOT_MS;
         let least_folding = 10 * tenth / if is_short { 40 } else { 16 };
         let shields = world.rulebook.calls.shields_cheap_calls;
-        let leaves_it_to_extensions =
-            world.rulebook.calls.extends_all_long_work && scale.up(tenth) > tenth;
         Self {
             block: 9 * tenth,
             least_folding,
             folding: scale.up(least_folding).min(3 * tenth),
-            bare_folding: scale.down(least_folding).max(least_folding / 4),
             steps: scale.down(4 * tenth).max(2 * tenth),
             helping: if shields { scale.down(6 * tenth).max(3 * tenth) } else { 6 * tenth },
-            bare_lines: match leaves_it_to_extensions {
-                true => scale.down(scale.down(6 * tenth)).max(tenth / 2),
-                false => u64::MAX,
-            },
             extension: 2 * tenth,
             new: scale.up(5 * tenth),
             new_calls: 10 * tenth / 8,
@@ -131,17 +119,17 @@ fn fold_on_offer(block: &mut Block, mut left: u64) -> Result<u64> {
 }
 
 /// Gives `for_steps` to the steps, or half of it if calls are ready, and the rest of `size` to the lines.
-/// Guaranteed steps run whatever they take, so the lines have the other half in any case, up to `most_lines`.
+/// Guaranteed steps run whatever they take, so the lines have the other half in any case.
 pub(crate) fn helping(
     block: &mut Block,
     size: u64,
-    (for_steps, most_lines): (u64, u64),
+    for_steps: u64,
     steps: fn(&mut Block) -> Result<()>,
 ) -> Result<()> {
     block.effort.offer(if block.world.lines.has_ready()? { for_steps / 2 } else { for_steps });
     steps(block)?;
     let began = block.effort.spent();
-    let lines = size.saturating_sub(began).max(for_steps / 2).min(most_lines);
+    let lines = size.saturating_sub(began).max(for_steps / 2);
     block.effort.offer(lines / 8);
     (block.procedures.callees.wake)(block)?;
     serve_reserved(block, lines / 4)?;
@@ -160,7 +148,7 @@ pub(crate) fn ahead(block: &mut Block) -> Result<()> {
     let (debt, of_lines) = (block.world.facts.debts()?.effort, shares.helping - shares.steps);
     let folding = if block.world.lines.has_ready()? { shares.folding / 2 } else { shares.folding };
     if block.world.rulebook.calls.extends_all_long_work && shares.folding > shares.least_folding {
-        block.left_to_fold = fold(block, shares.bare_folding)?;
+        block.left_to_fold = fold(block, shares.least_folding)?;
     } else {
         fold(
             block,
@@ -168,7 +156,7 @@ pub(crate) fn ahead(block: &mut Block) -> Result<()> {
         )?;
     }
     let size = shares.helping - of_lines.min(debt);
-    helping(block, size, (shares.steps, shares.bare_lines), |it| it.run_continuations(true))?;
+    helping(block, size, shares.steps, |it| it.run_continuations(true))?;
     block.effort = Effort::new(&block.world, block.effort.spent());
     Ok(())
 }
@@ -183,7 +171,7 @@ pub(crate) fn has_room_to_extend(block: &Block) -> bool {
 pub(crate) fn extend(block: &mut Block) -> Result<()> {
     let size = Shares::of(&block.world).extension;
     let kept = std::mem::replace(&mut block.effort, Effort::new(&block.world, 0));
-    helping(block, size, (size, size), Block::resume_step)?;
+    helping(block, size, size, Block::resume_step)?;
     block.effort.offer(size.saturating_sub(block.effort.spent()));
     block.left_to_fold = fold_on_offer(block, block.left_to_fold)?;
     block.effort = kept;
