@@ -1,0 +1,74 @@
+# Timed against 0.5.0
+
+## The problem
+
+The gains of [streaming](streaming.md), [fewer packets](packets.md) and [cheaper blocks](cheaper-blocks.md) rested on single runs of development builds on a crowded machine. Streaming had once cost the peak rate a quarter.
+
+## The method
+
+Release builds of 0.5.0 (`3d28b970`) and of `1080edb1` ran in turn, three times each, with no warm-up and with the bench of `1080edb1`. Later commits were not timed, among them the smaller floors for folding and releases.
+The machine had 32 virtual cores of an AMD EPYC (family 25, model 1), **without AVX-512 IFMA**. Homes were on its disk. No run that ended had a wrong answer or a parked call.
+
+Each trial is `scenarios/quick TRIAL NODE --bench BENCH`. Up to four ran side by side under `taskset`, each node on 2 cores of its own. To fit that, they were changed:
+
+| Trial | `--change` | The bench's cores |
+| --- | --- | --- |
+| `day` | | 3 |
+| `voters`, `slow-voter`, `slow-entrance` | 30 s, not 50 | 2 |
+| `lone`, `lone-peak`, `reads`, `full-blocks`, `crowd` | 20 s, not 30 | 3 |
+| `peak` on 2 cores; on 8 | 200,000; 350,000 offered a second, not 550,000 | 8; 7 |
+
+A rate is that of the second 10 s, and in the trials of 30 s also of the third.
+
+**Only the first pair of runs was quiet.** The host had other tenants. In the three runs of 223 s, the cores waited for it 1, 77 and 14 s in all under 0.5.0, and 1, 110 and 98 s under the new build.
+
+## Every run
+
+A bold figure misses what is required.
+
+| Trial | Figure | 0.5.0 | `1080edb1` | Required |
+| --- | --- | --- | --- | --- |
+| `day` | p99, s | 2.38, 2.38, 2.36 | 2.12, 2.18, **2.27** | 2.25, with 25 times the members |
+| | worst 10 s | 2.51, 2.49, 2.54 | 2.33, 2.43, 2.53 | 2.6, likewise |
+| | the dividend lands, s | 5.6, 5.5, 5.7 | 3.6, 3.5, 3.5 | |
+| | the list's upload, s | 5.1, 7.0, 5.0 | 7.2, 8.8, 8.3 | |
+| | cores | 0.68, 0.63, 0.66 | 0.66, 0.77, 0.83 | |
+| | memory, MB | 1,106, 1,081, 1,054 | 1,064, 995, 1,010 | |
+| | final a second, none being refused | 9,137, 9,136, 9,137 | 8,244, 8,245, 8,244 | |
+| `voters` | p99, s | 2.29, 2.26, 2.29 | 2.11, 2.11, 2.12 | |
+| `slow-voter` | p99, s | 3.09, 3.83, 3.13 | **18.1, 29.0, 29.0** | |
+| | against `voters` | 1.3, 1.7, 1.4 | **8.6, 13.7, 13.7** | 1.1 |
+| | the admitted's p99, s | 3.09, 3.83, 3.13 | 2.91, 3.83, 3.51 | |
+| | final a second, of 8,000 | 7,990, 7,989, 7,988 | 7,502, 6,144, 5,624 | |
+| | refusals | none | 391,199, 1,050,770, 1,175,000 | |
+| `slow-entrance` | its senders' p99 against `voters` | no report | no report | 1.5 |
+| `lone` | the node's µs for each | 358, 323, 351 | **206, 207, 263** | 200 |
+| | p99, ms | 383, 373, 395 | 320, 320, 329 | |
+| `lone-peak` | final a second, of 10,000 | 1,069, 1,471, 1,024 † | 9,896, 9,887, **8,060** † | 10,000 |
+| | p99, s | 32.2, 29.7, 27.9 | 0.49, 0.64, 3.67 | |
+| `reads` | answered a second, of 25,000 | 13,222, 8,854, 15,195 † | 24,766, **24,295, 22,411** | 25,000 |
+| | the payments' p99, s | 35.8, 34.3, 40.1 | 0.36, 0.42, 0.50 | |
+| `full-blocks` | final a second, in full blocks | 5,725, 5,755, 5,770 | 5,775, 5,780, 5,779 | 90% of 5,700 |
+| | the admitted's p99, s | 5.11, 5.10, 5.11 | 5.36, 5.36, 5.35 | 6 |
+| | their median, s | 2.72, 2.73, 2.73 | 3.59, 3.60, 3.58 | |
+| `crowd` | final a second, of 30,000 | 851, 817, 1,133 † | 15,840, 9,238, 8,759 † | 90% of what the node holds |
+| | the admitted's p99, s | 28.3, 30.4, 27.1 | **2.58, 6.17, 13.8** | 2 |
+| `peak`, 2 cores | final a second | 76,200, 79,300, 76,750 | **77,315, 61,765, 58,325** | 130,000 with IFMA |
+| | the admitted's p99, s | 2.73, 2.62, 2.71 | 2.70, 2.77, 2.64 | |
+| `peak`, 8 cores | final a second | 205,520, 226,810, 202,425 † | **209,755, 240,470, 216,305** † | 400,000 with IFMA |
+| | the admitted's p99, s | 9.74, 4.07, 8.43 | 3.88, 3.34, 5.53 | |
+
+† The bench said that it was a limit, being late, busy or out of connections. For the new build in `lone-peak` that was the third run only. It also said so in that build's last two runs of `peak` on 2 cores, where it was 154 and 176 ms late at p99.
+In the new build's last two runs of `crowd` it was 3.5 and 6.2 s late, which is part of those waits.
+
+## What it shows
+
+- **A slow voter that finality needs now costs far more than in 0.5.0**, in all three pairs, the quiet one too. The chain refuses a load that 0.5.0 carries, and the long waits are those of the refused. The cause was not traced. A guess is that capacity is cut to what the slow voter reports.
+- Without a slow voter, the p99 of `day` and `voters` fell by 0.1 to 0.26 s in every pair.
+- **Whether the peak rate on 2 cores has fallen is not settled.** The quiet pair is equal. The other two are 22 and 24% lower, in runs that waited long for the host, as their `crowd` also shows. But 0.5.0 lost nothing in its one such run. On 8 cores the ranges overlap, and the bench was late.
+- The admitted wait longer when blocks are full. [Admitting again at once](request-queues.md#each-later-change) is known to cost about that much.
+- The slower upload of the list was not traced. Nor was the lower rate in `day`, whose surge begins when the dividend lands and so falls differently among the windows.
+
+## A wrong guess
+
+The three trials of seven producers were given 222 s together, at about 60 s each. They take 76 s, so `slow-entrance` was cut off in all six runs. Its last comparison is in [real-members](real-members.md#the-figures-of-050), where it was worse than 0.5.0.
