@@ -63,7 +63,7 @@ In the new build's last two runs of `crowd` it was 3.5 and 6.2 s late, which is 
 
 ## What it shows
 
-- **A slow voter that finality needs now costs far more than in 0.5.0**, in all three pairs, the quiet one too. The chain refuses a load that 0.5.0 carries, and the long waits are those of the refused. The cause was not traced. A guess is that capacity is cut to what the slow voter reports.
+- **A slow voter that finality needs now costs far more than in 0.5.0**, in all three pairs, the quiet one too. The chain refuses a load that 0.5.0 carries, and the long waits are those of the refused. The cause was not traced. [Vouching](vouching.md#the-figures) had 2.3 s in one run, before streaming. It names two suspects: a laggard whose claim of capacity stays low, which once gave 15 s, and flow control that waits for its acknowledgements.
 - Without a slow voter, the p99 of `day` and `voters` fell by 0.09 to 0.26 s in every pair.
 - **Whether the peak rate on 2 cores has fallen is not settled.** The quiet pair is equal. The other two are 22 and 24% lower, in runs that waited long for the host, as their `crowd` also shows. But 0.5.0 lost nothing in its one such run. On 8 cores the ranges overlap, and the bench was late.
 - The admitted wait longer when blocks are full. [Admitting again at once](request-queues.md#each-later-change) is known to cost about that much.
