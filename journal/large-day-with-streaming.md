@@ -10,6 +10,7 @@ Since then blocks run in parts ahead of their proposal, producers send fewer pac
 ## The answer
 
 **It still misses by far.** The chain is calm through the dividend. At the landing its blocks become late and stop running in parts, and it never recovers, even once the folding has ended.
+[A second run](#a-second-run), with less folding in each block, failed in the same way.
 
 **The run was stopped** 552 s into the surge of 600, with 1.44 million transactions unfinished and later ones not yet sent. The waits count only those that ended, so they are too low, and cannot be set against the last trial's 742 s.
 **The balances, the tokens and the tally were not checked.** 10.3 million reads matched the book. The 64 nodes that answered for block 935 had the same root. Three laggards and the newcomer refused to answer.
@@ -127,7 +128,7 @@ In each rehearsal an honest leader proposed one invalid block, which cost a roun
 
 ## What to change
 
-None of these was tried.
+Only the first was tried, in part, in [a second run](#a-second-run). It did not help.
 
 | Change | The measurement |
 | --- | --- |
@@ -137,3 +138,70 @@ None of these was tried.
 | Give the dividend's steps more of the idle cores | 1.75 million units a block, with about 40% idle |
 | Shorten spreading and the proposal's way | together 290 ms on the calm dividend day, which misses by 300 |
 | Rehearse with all 25 million | the rehearsal did not show what gave way first |
+
+## A second run
+
+**Does the day hold once a block need fold and release less?** The question was written before the run.
+
+**No.** The nodes were of `f27b3fd8`, which has [lower floors](../experiments/lower-floors/README.md) and the change to catching up. The floors were then taken out.
+The members were loaded in 927 s by `5405d052`, with no delays or caps, and the bench stayed that build. The machines were others: only 8 of the 60 producers had AVX-512 IFMA, and their hosts withheld 3 to 8%. So the two runs do not give the floors' own effect on the wait.
+
+The load was set to end at 900 s, after 375 s of the surge, and **the run was stopped** at 990 s with 1.39 million transactions unfinished. **The balances were again not checked.** The 66 nodes that answered for block 990 had the same root.
+Two of the three reading parts left no record, because they gave up on a full node when they announced their end. The third's 2.3 million reads matched the book, and 9% more went unanswered.
+Besides the interruption there was one violation: no node would take one transaction of the list's part. The waits were added up from the six senders' records. Those machines were 67 to 77% busy at their busiest.
+
+| | The second run | The first |
+| --- | --- | --- |
+| the p99; the worst 10 s, of those that ended | **over 350 s; over 413 s** | over 434; over 522 |
+| the p99 of each 10 s: before the dividend; during it | 2.43 to **2.54 s**; 2.5 to **4.1 s** | 2.5 to 3.4; 2.6 to 3.75 |
+| the dividend begins, once the 499 computations are live | **408 s**, since one started in each block | 95 |
+| it lands | **124 s** | 200 |
+| a block in the surge folds; releases | 47,000; 4,750 | 130,000 to 180,000; 19,500 |
+| the 500,000 released calls have run | **393 s** | 152 |
+| folded at the end | 7 of 25 million, in 465 s | all, in about 500 s |
+| ended a second in the surge; refusals | **about 5,000**; 15.0 million | about 5,000; 15.5 million |
+| the list's lookups | **35% after 370 s** | 75% after 545 |
+| the new producer votes | not after 218 s | not after 312 |
+| the longest time without a final block | **11.1 s** | 13.8 |
+| a producer's most memory | 4.5 to **5.3 GB** | 4.7 to 5.1 |
+
+The surge began at 525 s. The first part saw the landing 6 s later, and the phases and faults are timed from that. 19 were cut off at 651 s, and the newcomer began at 772 s.
+
+When half; 90%; all of the producers had a block final, in ms from the slot's start:
+
+| Phase | Seconds | Blocks | The median block | The worst |
+| --- | --- | --- | --- | --- |
+| before the payout | 408 | 204 | 207; 227; 267 | 440; 476; 979 |
+| the dividend | 123 | 62 | 251; 270; 715 | 4,745; 7,105; 49,923 |
+| the surge | 120 | 32 | 3,401; 6,089; 19,690 | 5,654; 62,567; 62,984 |
+| 19 cut off | 60 | 20 | 3,468; 45,745; 62,257 | 5,019; 63,789; 68,245 |
+| after the cut | 279 | 79 | 3,637; 11,899; 31,021 | 6,305; never; never |
+| the whole load | 990 | 397 | 242; 266; 321 | 6,305; never; never |
+
+The producers' machines, in % of their cores: the mean; the most.
+
+| Phase | computing | sending: the node | the kernel and other programs | withheld by the host | idle for the disk | idle | Mbit/s in | Mbit/s out | disk operations/s | disk MiB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the payout | 11; 16 | 4; 6 | 13; 17 | 0; 6 | 2; 2 | 69; 77 | 4; 5 | 6; 12 | 172; 192 | 9; 10 |
+| the dividend | 36; 47 | 6; 8 | 19; 24 | 2; 8 | 1; 1 | 35; 52 | 10; 11 | 11; 25 | 259; 284 | 18; 19 |
+| the surge | 31; 42 | 12; 14 | 37; 39 | 11; 15 | 0; 3 | 8; 28 | 20; 22 | 23; 41 | 224; 720 | 13; 36 |
+| 19 cut off | 20; 37 | 9; 15 | 26; 40 | 7; 15 | 0; 1 | 36; 94 | 12; 19 | 15; 36 | 131; 314 | 10; 17 |
+| after the cut | 29; 36 | 13; 16 | 38; 41 | 12; 15 | 0; 1 | 7; 24 | 20; 22 | 23; 39 | 262; 590 | 16; 28 |
+| the whole load | 22; 30 | 8; 10 | 25; 29 | 6; 8 | 1; 1 | 38; 52 | 12; 13 | 14; 24 | 212; 301 | 13; 16 |
+
+Running blocks, in ms of every 2 s: the mean; the most.
+
+| Phase | long work | in parts | after the proposal | its two threads on a core | queued for one |
+| --- | --- | --- | --- | --- | --- |
+| before the payout | 55; 102 | 84; 153 | 13; 27 | 138; 231 | 37; 87 |
+| the dividend | 750; 1,112 | 188; 278 | 110; 374 | 804; 1,077 | 1,180; 2,125 |
+| the surge | 318; 459 | 40; 101 | 1,245; 1,977 | 516; 886 | 1,645; 2,037 |
+| 19 cut off | 267; 780 | 0; 0 | 693; 1,923 | 325; 758 | 963; 2,205 |
+| after the cut | 251; 440 | 0; 0 | 1,345; 2,006 | 490; 811 | 1,674; 2,107 |
+| the whole load | 242; 331 | 63; 98 | 590; 976 | 377; 608 | 891; 1,228 |
+
+**So the guess that long work alone tips the chain over was wrong.** It took half as long as in the first run, and blocks still stopped running in parts within seconds.
+In the surge the kernel, the tunnels and the host took about half of the cores. Requests and new connections took 0.19 of a core, checking batches 0.14, and blocks only 0.26, while those were queued three times as long.
+A proposal came after 1.2 s on average, execution took 1.1 and the first votes 1.0. In neither run did a chain that was late go back to running parts.
+The next things to try are a way back to running parts, and refusals that cost less. A trial without tunnels would show how much of this is the machines'.
+Both runs also came before [the window was mended for a slow producer](slow-checks-are-no-queue.md), which may have added to the refusals (R).

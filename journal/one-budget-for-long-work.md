@@ -61,6 +61,6 @@ That took 2.6 to 3.1 s by the clock, so no block was streamed, rounds timed out,
 The guess was that those floors were the cause. So in the large profile a block without extensions folded for a sixty-fourth of its slot, and not a sixteenth. Its lines had a twentieth, and not two or three tenths.
 
 In a second run, on other machines, a block then folded 47,000 credits and ran 4,750 calls, which took 0.3 to 1.2 s. **The surge collapsed all the same**, since the members' own transactions took 1.5 to 3 s a block.
-And on a calm chain only one of the waiting computations began in each block, where about ten had, so 499 took 430 s and not 95. Extensions did not begin them, and why was not traced. The ledger's test of many starts has no large heaps, and did not show it.
+And on a calm chain only one of the waiting computations began in each block, where about ten had, so 499 took 408 s and not 95. Extensions did not begin them, and why was not traced. The ledger's test of many starts has no large heaps, and did not show it.
 
 So the change was taken out, and lies in [experiments/lower-floors](../experiments/lower-floors). The floors still take longer than a slot on such machines, so they will matter once the members' transactions fit.
