@@ -24,3 +24,20 @@ On the quiet machine, 17% was too mild to show the fault: 2.31 s before and 2.29
 
 Capacity tells the two causes apart because a thin link does not lower it. A producer that lies about it gains only the 600 ms.
 A producer whose link is thin and whose processor is slow too gets the longer queue on its line, which was not tried.
+
+## In release builds, it mends only part
+
+`9deb5909` and 0.5.0 ran in turn, three times each, without IFMA and with the whole quarter. [The method and the other figures](timed-against-0.5.0.md#again-after-the-fix-for-a-slow-voter) are with the first timing, from which the middle column comes.
+The host withheld much time from the third run of 0.5.0.
+
+| Figure | 0.5.0 | Before, `1080edb1` | After, `9deb5909` |
+| --- | --- | --- | --- |
+| `slow-voter`: p99, s | 3.38, 3.11, 5.73 | 18.1, 29.0, 29.0 | 6.32, 6.05, 11.6 |
+| The admitted's p99, s | 3.38, 3.11, 5.73 | 2.91, 3.83, 3.51 | 4.79, 5.16, 4.61 |
+| Refusals, thousands | 0, 0, 2 | 391, 1,051, 1,175 | 162, 207, 279 |
+| `slow-entrance`: its senders' p99, s | 3.83, 3.30, 9.25 | no report | 5.12, 7.60, 5.02 |
+| Refusals, thousands | 0, 0, 69 | no report | 276, 225, 129 |
+| `peak` on 2 cores: final a second | 69,960, 68,120, 54,830 | 77,315, 61,765, 58,325 | 61,050, 72,135, 61,995 |
+
+The development builds promised too much: the chain still refuses part of a load that 0.5.0 carries. What remains was not traced.
+Other commits lie between the two builds, and they were timed in separate runs, so the gain is not shown to be this change's alone.

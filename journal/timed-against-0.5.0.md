@@ -6,7 +6,7 @@ The gains of [streaming](streaming.md), [fewer packets](packets.md) and [cheaper
 
 ## The method
 
-Release builds of 0.5.0 (`3d28b970`) and of `1080edb1` ran in turn, three times each, with no warm-up and with the bench of `1080edb1`. Later commits were not timed, among them the smaller floors for folding and releases.
+Release builds of 0.5.0 (`3d28b970`) and of `1080edb1` ran in turn, three times each, with no warm-up and with the bench of `1080edb1`. Of later commits, only `9deb5909` was timed, [in three trials](#again-after-the-fix-for-a-slow-voter).
 The machine had 32 virtual cores of an AMD EPYC (family 25, model 1), **without AVX-512 IFMA**. Homes were on its disk. No run that ended had a wrong answer or a parked call.
 
 Each trial is `scenarios/quick TRIAL NODE --bench BENCH`. Up to four ran side by side under `taskset`, each node on 2 cores of its own. To fit that, they were changed:
@@ -71,4 +71,30 @@ In the new build's last two runs of `crowd` it was 3.5 and 6.2 s late, which is 
 
 ## A wrong guess
 
-The three trials of seven producers were given 222 s together, at about 60 s each. They take 76 s, so `slow-entrance` was cut off in all six runs. Its last comparison is in [real-members](real-members.md#the-figures-of-050), where it was worse than 0.5.0.
+The three trials of seven producers were given 222 s together, at about 60 s each. They take 76 s, so `slow-entrance` was cut off in all six runs. An earlier comparison is in [real-members](real-members.md#the-figures-of-050), where it was worse than 0.5.0.
+
+## Again, after the fix for a slow voter
+
+`9deb5909` has [the fix](slow-checks-are-no-queue.md). It was timed against 0.5.0 in the same way, with its own bench, on the same kind of processor.
+The three trials ran side by side, and the bench of `peak` had 6 cores, not 8. No run had a wrong answer or a parked call.
+The cores waited for the host 2, 10 and **95** s in all under 0.5.0, and 15, 5 and 13 s under the new build, in runs of about 77 s.
+
+| Trial | Figure | 0.5.0 | `9deb5909` |
+| --- | --- | --- | --- |
+| `slow-voter` | p99, s | 3.38, 3.11, 5.73 | **6.32, 6.05, 11.6** |
+| | the admitted's p99, s | 3.38, 3.11, 5.73 | 4.79, 5.16, 4.61 |
+| | final a second, of 8,000 | 7,992, 7,990, 7,452 | 8,728, 7,075, 7,771 |
+| | refusals | 0, 0, 1,579 | 161,702, 207,293, 279,272 |
+| `slow-entrance` | its senders' p99, s | 3.83, 3.30, 9.25 | **5.12, 7.60, 5.02** |
+| | everyone's p99, s | 3.69, 3.21, 15.2 | 8.03, 6.51, 5.60 |
+| | the admitted's p99, s | 3.69, 3.21, 15.4 | 4.92, 4.84, 4.78 |
+| | final a second, of 8,000 | 8,000, 7,990, 6,336 | 7,693, 6,862, 8,150 |
+| | refusals | 0, 0, 68,633 | 275,640, 225,295, 128,722 |
+| `peak`, 2 cores | final a second | 69,960, 68,120, 54,830 † | **61,050, 72,135, 61,995** |
+| | the admitted's p99, s | 2.81, 2.77, 5.34 | 2.70, 2.67, 2.69 |
+
+† The bench said that it was a limit in the first and third runs. A rate over 8,000 includes those who were refused earlier and sent again.
+
+- **`slow-voter` is still worse than in 0.5.0**, in every pair, though its median fell from 29.0 to 6.3 s. The admitted now wait longer than before the fix.
+- `slow-entrance` is worse than in 0.5.0 too, but for the pair in which 0.5.0 waited long for the host. `voters` was not run again. Against its earlier 2.11 s, both trials miss their targets.
+- `peak` is still not settled. The median is 9% lower, the ranges overlap, and each build's rate falls as its wait for the host rises.
