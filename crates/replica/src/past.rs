@@ -3,6 +3,15 @@
 //! Releases up to 0.5.0 discarded blocks without beginning a new timeline. The certificates of such a lost
 //! branch are as good as those of the branch that stands. So a chain that one of them may have run keeps
 //! some doubts, until its first restart ends them.
+//!
+//! - A node syncs to a state only if a peer or a seal shows that it follows from the node's last final
+//!   block. A producer whose last block is of 0.1.0, which made no seals, does without that after 20 s.
+//! - A follower takes no handover from a follower that has merely dialled it.
+//! - A producer takes no handover while its own blocks become final. It takes a follower's only if that is
+//!   the newcomer or no blocks are made, and a follower's blocks only if its own disk and a majority of all
+//!   are blank.
+//! - A producer that has lost a branch itself takes nothing from a follower, and asks for a lossless
+//!   restart.
 
 use marrowgate_disk::Disk;
 use marrowgate_store::has_gone_back;

@@ -6,6 +6,9 @@
 //!
 //! No sign proves that a disk is the latest. When a whole machine is rolled back, its disk is
 //! judged sound, and only the other producers can show that it is not.
+//!
+//! An old vote record may not name its file. Two further signs then show a copy: an earlier release has
+//! started in the home, or the file was written in less than half the time that its votes took.
 
 mod card;
 mod claim;

@@ -5,6 +5,9 @@
 //!
 //! A backup may be anyone's. Its blocks and states are proved by hashes and certificates. Its receipts
 //! are proved by a seal or by running their blocks again, and any that are left are marked as unverified.
+//!
+//! The home's disk may have been replaced since the backup, and lack the seal of the backup's last complete
+//! segment. A partial restore then takes blocks only up to the last segment whose seal the home has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

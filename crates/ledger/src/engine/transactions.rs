@@ -4,6 +4,8 @@
 //! up its nonce and pays for its size, as far as its payer can, whatever else becomes of it.
 //! The exception is one whose key may not act for its sender, which touches nothing of the sender's
 //! but, in a frozen account, its nonce.
+//!
+//! A cancel pays its fee last, so it works even if its target had set aside all the sender's money.
 
 use marrowgate_state::side_by_side;
 use marrowgate_types::{

@@ -4,6 +4,11 @@
 //! like any other. The new code takes the old one's place only when that call lands, with its writes.
 //! Who may upgrade is judged when the call begins, so a board can change its mind while it waits.
 //! It lands only in the term in which it began.
+//!
+//! It begins only if the contract still has the code that it replaces, and its sender has not since
+//! withdrawn, approved another upgrade, or cancelled a waiting copy. All approvals are forgotten when an
+//! upgrade lands, or is ended while it runs. The state keeps the replaced code, so that old receipts can be
+//! decoded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Action, Address, Hash};

@@ -1,6 +1,20 @@
 //! The whole state as tables, and its layout under the root.
 //!
 //! The root tree has one entry. Its bytes are the header, and its links are the tables.
+//!
+//! Values are encoded with borsh, and numbers in keys are big-endian. `docs/internals/ledger.md` lays out
+//! the tables that a proof passes through. These are the others:
+//!
+//! | Link | Table | Key | Value |
+//! | --- | --- | --- | --- |
+//! | 3 | nonce words | address, word | 256 bits, one for each nonce |
+//! | 5 | computations | contract | the call and its progress, with a link to the frozen call |
+//! | 6 | lines | contract | what the line waits for, with links to its lanes |
+//! | 7 | queues | a line's age, share or tip | the order in which lines are served |
+//! | 8 | open calls | sender, nonce | where the call is |
+//! | 11 | paid | the byte 1 and a large transaction's id, or the byte 2 and a denied one's | nothing |
+//! | 12 | keyrings | address | a member's keys, their pending changes, and the sponsored fees |
+//! | 13 | guardians | 28 bytes of a member's address, a subject, 32 bytes | allowances, invitations and motions |
 
 pub(crate) mod accounts;
 pub(crate) mod boards;

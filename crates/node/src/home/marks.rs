@@ -8,6 +8,10 @@
 //! the identity of the home's folder. It counts for a home that has either of the last two: a copy
 //! that is put back has the path, and a snapshot that is mounted elsewhere has the identity. A copy
 //! at another path has neither, so a rehearsal on it does not make the real home look old.
+//!
+//! If most producers' containers were made anew without their marks, the chain would wait for a restart. So
+//! a node that may get a seat refuses its first start if that folder cannot be written, or would not last
+//! as long as its home. Later it only warns. A devnet is exempt.
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;

@@ -3,6 +3,9 @@
 //! A producer whose committee makes no blocks *seeks the chain* if its disk is blank or a follower is ahead, and
 //! says so in its status. A follower then keeps its link and shows its last certificates, and the producer
 //! fetches from it as from any peer. Producers dial no followers, but in a halt every follower keeps dialling.
+//!
+//! It takes a follower's state only if that follower has seals of all the skipped blocks. Otherwise its log
+//! asks for a restore from the follower.
 
 use std::sync::Arc;
 

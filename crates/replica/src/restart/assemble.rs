@@ -5,6 +5,9 @@
 //! covers the locks of a majority that votes no more, it descends from every confirmed block: the restart
 //! is *lossless*. In the middle of a change it takes a majority of both committees, since one of either may
 //! meet a final quorum of the other in a single Byzantine producer.
+//!
+//! The new committee is the base's, less those who are gone. If any are, `final_quorum` returns to its
+//! default. A decided change whose epoch has no block up to the base is dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -5,6 +5,9 @@
 //! A call that asks for more than ordinary memory also needs that much of the *pool*, unless it has
 //! a kept place. It holds the memory until it ends, so no growth depends on other calls. Such calls
 //! wait in a lane and a queue of their own, and so never keep an ordinary one from a place.
+//!
+//! A second computation of a reservation needs an open place. No live call is ended to make room, so if
+//! every place is held, a new reservation gets an extra one, as long as the least steps still fit a block.
 
 use std::cmp::Reverse;
 
