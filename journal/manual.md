@@ -126,3 +126,48 @@ One backup of 353 blocks was restored into one, two and four of four producers. 
 In the first trial, the mark also came back after the second loss, although two producers were restored that time.
 
 The smaller finds are among [the known issues](../README.md#known-issues). The docs offer no QR code for an invitation, so none was tried.
+
+## Rewriting each page for release 0.6.0
+
+`docs/` had grown again, to 71,600 words by `wc -w`, and the aim was about 50,000. Trimming sentences had twice saved only a few thousand, and had made the prose telegraphic.
+So this time most pages of the reference and the internals were written anew, from the question of what their reader needs. The tasks were already plain, and changed little.
+
+These counts leave out six pages that were being changed at the same time, which had 9,500 words: upgrading, recovery, secret ballots, bank payouts, performance and known issues.
+
+| Part | Before | After | Aim for the whole part |
+| --- | ---: | ---: | ---: |
+| the index and the first day | 1,850 | 1,360 | 1,500 |
+| concepts and the glossary | 1,580 | 1,200 | 2,500 |
+| operating, with the gateway | 7,470 | 5,160 | 6,500 |
+| the treasury | 11,490 | 8,400 | 11,000 |
+| contracts | 7,060 | 6,280 | 5,500 |
+| the API, clients, transactions, limits and commands | 10,330 | 7,960 | 7,000 |
+| internals | 22,390 | 12,560 | 15,000 |
+| all | 62,170 | 42,920 | |
+
+Contracts and the API miss their aims. What is left of them is mostly the tutorial's code, tables of bytes and prices, and the generated list of commands.
+
+| What was cut | Where it still stands |
+| --- | --- |
+| thresholds, timers and the sizes of inner buffers | constants in the modules that the pages link to. A list of all constants was compared with the cut text |
+| the tables of the state that no proof needs, the files of the store, how earlier rules differ, and the checks on chains of earlier releases | the opening comments of twelve modules, to which about 900 words moved |
+| the gateway's routes, the audit's checks, a backup's manifest, and which errors are refusals | the table, types and test vectors that define them |
+| the bench's trials and keys, and options of commands | `--help`, and `scenario.rs` |
+| 22 entries of the glossary | the pages that explain those subjects |
+| rare cases that a refusal or a log line explains when they happen | those messages |
+
+The price is that someone who tunes a node must open the code for most of its inner figures.
+
+**The first draft cut too much, and `tests/promises/PROMISES.md` showed where.** That file names the page on which each promise is made. Reading it against the draft found about 25 promises that had gone
+as if they were rare cases, such as that an undone block gives its transactions back. The promise check also takes the manual as its specification, so the table of an order's turn and term had to stay.
+Putting those back added 900 words. Read that file, and the regression cases whose state is `limit`, before cutting again.
+
+A place for a long call is now a *call slot*, one for a follower a *peer slot*, and one for a backup a *destination*. The commands and the API keep their words, which the glossary gives.
+
+Sheets, undoing an import, paying once, the books, the audit and a backup were tried on a devnet against the new text, and agreed with it. The rest was checked only against the code's comments and constants, the help and the API's document.
+That found these sentences out of date:
+
+- Changing a chain sent the reader to an "emergency restart", which no command makes any more.
+- The treasurer's page said that a large payout takes minutes, which is not so in the profile that the manual recommends.
+
+No newcomer has read the result yet.
