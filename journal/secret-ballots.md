@@ -39,6 +39,10 @@ let the rerun succeed with the real ones. The file holds a salt and what was ans
 **The board could isolate a vote.** `correct` strikes out the votes of a denied key, and an independent check [used that](bugs/board-isolates-a-secret-vote.md) to leave one vote in a tally. A trustee must now state how many were affected.
 Not striking out secret votes would have counted strangers' votes again, and would have left `rekey` for the same end.
 
+**The default weights.** At first `--secret` alone was refused unless all members held the same, since totals by shares leak and no default should change who wins. But every other option has a default, and scripts rely on that.
+An open ballot's default, by shares, would give away the secrecy that the user has just asked for, and that cannot be undone. One vote each is the cooperatives' usual rule, and a board that meant otherwise is told so before anyone votes: in a note, and in the `rules` of
+the proposal and the ballot. So that is the default. A default that went by the register, such as shares only in a large one, was rejected, because the same command would then count differently from year to year.
+
 **Room in the module.** Secret ballots took it from 226 to 273 KB, of 246 allowed. Built for size, it has 228 KB.
 
 | Units | 0.5.0 | Built for size | 0.5.0's commands prepay |

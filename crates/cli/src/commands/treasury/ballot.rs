@@ -8,8 +8,8 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::secret::{self, SealedVote, Secrecy};
 use marrowgate_treasury::sheet::{Source, candidates};
 use marrowgate_treasury::{
-    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, NOBODY, Question, Quorum, Reader,
-    SeenVotes, SlatePlan, Summary, Tally, Terms, Who, skeleton, units,
+    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, NOBODY, Question, Quorum, SeenVotes,
+    SlatePlan, Tally, Terms, Who, skeleton, units,
 };
 use marrowgate_types::{Call, Hash};
 
@@ -90,11 +90,11 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Counting {
-    /// Give each member one vote [default: a vote weighs its member's shares]
+    /// Give each member one vote [default: only in a secret ballot]
     #[arg(long)]
     one_member_one_vote: bool,
-    /// Weigh each vote by its member's shares. A secret ballot needs this or --one-member-one-vote, unless
-    /// all members hold the same
+    /// Weigh each vote by its member's shares. In a secret ballot, the totals can then tell how a large
+    /// holder voted [default: only in an open ballot]
     #[arg(long, conflicts_with = "one_member_one_vote")]
     by_shares: bool,
     /// Let the members of this record date vote, with their shares then [default: those of the first proposal]
@@ -282,29 +282,18 @@ impl Counting {
             "note: if all {members} members vote, the tally takes up to {}, and votes in other ballots wait for it",
             show::duration(ms)
         );
+        if !self.by_shares && !self.one_member_one_vote {
+            eprintln!(
+                "note: each member has one vote, as is the default in a secret ballot. With --by-shares a vote \
+                 weighs its member's shares, but the totals can then tell how a large holder voted"
+            );
+        }
         Ok(Some(Secrecy { meeting, vote_unit: self.vote_unit.unwrap_or(1) }))
     }
 
-    /// A secret ballot is by shares only on request, since such totals leak. But no default may change who wins.
-    async fn is_by_shares(&self, reader: &Reader, id: &str) -> anyhow::Result<bool> {
-        if self.secret.is_none() || self.by_shares || self.one_member_one_vote {
-            return Ok(!self.one_member_one_vote);
-        } else if reader.secret(id).await?.is_some() {
-            return Ok(reader.details(id).await?.rules.by_shares);
-        }
-        let Summary { members, total_shares, .. } = reader.summary().await?;
-        let mut are_equal = total_shares.is_multiple_of(members.into());
-        if are_equal {
-            let has_mean = |shares| u128::from(shares) * u128::from(members) == total_shares;
-            reader.each_member(|it| are_equal &= has_mean(it.shares), |_, _| ()).await?;
-        }
-        ensure!(
-            are_equal,
-            "nothing was sent: members hold different shares, so a secret ballot needs --one-member-one-vote \
-             or --by-shares. Totals by shares can tell how a large holder voted, and among a few dozen \
-             members how each did"
-        );
-        Ok(false)
+    /// A secret ballot is by shares only on request, since such totals leak. journal/secret-ballots.md has the choice.
+    fn is_by_shares(&self) -> bool {
+        self.by_shares || !self.one_member_one_vote && self.secret.is_none()
     }
 
     /// The candidates, if a file of them was given.
@@ -347,8 +336,7 @@ async fn open(
     let Counting { quorum, seats, .. } = *counting;
     let (quorum, slate) =
         (quorum.unwrap_or(BallotRules::PLAIN.quorum), plan.as_ref().map(SlatePlan::slate));
-    let rules =
-        BallotRules { by_shares: counting.is_by_shares(reader, &id).await?, quorum, seats, slate };
+    let rules = BallotRules { by_shares: counting.is_by_shares(), quorum, seats, slate };
     if plan.is_some() {
         question.choices.clear();
     }

@@ -44,8 +44,11 @@ fn members_elect_in_secret_with_a_trustee_absent_and_anyone_checks_the_record() 
     );
     let open =
         ballot("open", "Whom? --candidates all.csv --candidate-count 40 --seats 2 --secret agm");
-    office.refuses("ann", &open, "needs --one-member-one-vote or --by-shares");
-    assert_eq!(office.both_run(&format!("{open} --one-member-one-vote"))["secret"], true);
+    // The members' shares differ. The default is the same proposal as the option, and says so.
+    let (_, said) = office.text(&open);
+    assert!(said.contains("each member has one vote"), "{said}");
+    let opened = office.run("bob", &format!("{open} --one-member-one-vote"));
+    assert_eq!([&opened["secret"], &opened["by_shares"]], [true, false]);
 
     let vote = |key, marks| {
         office.run(key, &ballot("vote", marks))["tracker"].as_str().unwrap().to_owned()
