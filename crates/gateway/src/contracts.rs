@@ -1,15 +1,12 @@
 //! Views, simulations and calls of the contracts that members may use.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use marrowgate_abi::{Interface, Method, Type};
 use marrowgate_api::{Bytes, CallRequest, ContractInfo, ErrorCode};
-use marrowgate_treasury::{CashOut, Who};
+use marrowgate_treasury::{CashOut, Who, strands_money};
 use marrowgate_types::{Address, Units, encode};
-use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::Gateway;
@@ -21,12 +18,6 @@ use crate::table::{self, Fields, Methods, Standing, Use};
 
 /// No listed method needs more, and a node runs this many without a turn in its lane for long runs.
 const MAX_UNITS: Units = Units(100_000);
-/// An upgrade may change an interface.
-const INTERFACE_LIFE: Duration = Duration::from_secs(10);
-
-/// The interfaces of the served contracts, and when each was read.
-#[derive(Default)]
-pub(crate) struct Interfaces(Mutex<HashMap<Address, (Instant, Arc<Interface>)>>);
 
 pub(crate) fn not_for_members() -> Refusal {
     Refusal::denied("the gateway does not pass that on: officers use a node")
@@ -54,20 +45,40 @@ impl Gateway {
         self.methods_of(contract).and_then(|it| it.use_of(method)).ok_or_else(not_for_members)
     }
 
-    async fn method(&self, contract: Address, name: &str) -> Reply<Method> {
-        let known = self.interfaces.0.lock().get(&contract).cloned();
-        let interface = match known.filter(|(read, _)| read.elapsed() < INTERFACE_LIFE) {
-            Some((_, interface)) => interface,
-            None => {
-                let route = format!("/v1/contracts/{contract}?at=confirmed");
-                let info: ContractInfo = self.nodes.get(Lane::Reads, &route).await?.value;
-                let interface: Arc<Interface> = serde_json::from_value(info.interface.into())
-                    .map(Arc::new)
-                    .map_err(|_| not_for_members())?;
-                self.interfaces.0.lock().insert(contract, (Instant::now(), interface.clone()));
-                interface
+    async fn contract_info(&self, contract: Address) -> Reply<ContractInfo> {
+        let route = format!("/v1/contracts/{contract}?at=confirmed");
+        Ok(self.nodes.get(Lane::Reads, &route).await?.value)
+    }
+
+    /// Whether money would be stranded at an address. Clients ask that before each payment, so members may
+    /// see what another treasury's register and ballots are. A halt must not stop them from paying, so
+    /// an address is taken as sound if a stale node knows no contract there.
+    pub(crate) async fn strands_money(&self, address: Address) -> Reply<bool> {
+        let read = async {
+            match self.contract_info(address).await {
+                Err(refusal) if refusal.problem.code == ErrorCode::NotFound => Ok(false),
+                found => found.map(|it| strands_money(&it).is_some()),
             }
         };
+        if address.as_member().is_some() {
+            return Ok(false);
+        }
+        match self.strands.get(address, read).await {
+            Err(refusal) if refusal.is_from_a_stale_node() => Ok(false),
+            known => known,
+        }
+    }
+
+    pub(crate) async fn interface(&self, contract: Address) -> Reply<Arc<Interface>> {
+        let read = async {
+            let described = self.contract_info(contract).await?.interface.into();
+            serde_json::from_value(described).map(Arc::new).map_err(|_| not_for_members())
+        };
+        self.interfaces.get(contract, read).await
+    }
+
+    async fn method(&self, contract: Address, name: &str) -> Reply<Method> {
+        let interface = self.interface(contract).await?;
         // Programs tell a module of an earlier release by these words, as they do at a node.
         let lacks =
             |_| Refusal::new(ErrorCode::CallFailed, format!("the contract has no method {name:?}"));
@@ -107,8 +118,13 @@ impl Gateway {
         if how == Use::OfPerson {
             self.require_person(account).await?;
         }
+        let id = args.get("id").and_then(Value::as_str).unwrap_or_default().to_owned();
         let call = CallRequest { args: Some(args.into()), ..as_member(account, method) };
-        self.run(asked, &call, &table::VIEW).await
+        let Answer { mut value, freshness, .. } = self.run(asked, &call, &table::VIEW).await?;
+        if contract == self.treasury.ballots {
+            self.hide_shares(&described, &id, &mut value).await?;
+        }
+        Ok(freshness.json(&value))
     }
 
     pub(crate) async fn simulate(
@@ -137,14 +153,19 @@ impl Gateway {
         let input = args.is_none().then_some(Bytes(bytes));
         let max_units = Some(max_units.unwrap_or(MAX_UNITS).min(MAX_UNITS));
         let call = CallRequest { input, args, value, tip, max_units, ..as_member(account, method) };
-        self.run(asked, &call, &table::SIMULATION).await
+        let Answer { value, freshness, .. } = self.run(asked, &call, &table::SIMULATION).await?;
+        Ok(freshness.json(&value))
     }
 
-    async fn run(&self, asked: &Asked<'_>, call: &CallRequest, fields: &Fields) -> Reply {
-        let Answer::<Value> { mut value, freshness, .. } =
-            self.nodes.run(&asked.route(&[])?, call).await?;
-        keep(&mut value, fields);
-        Ok(freshness.json(&value))
+    async fn run(
+        &self,
+        asked: &Asked<'_>,
+        call: &CallRequest,
+        fields: &Fields,
+    ) -> Reply<Answer<Value>> {
+        let mut answer = self.nodes.run(&asked.route(&[])?, call).await?;
+        keep(&mut answer.value, fields);
+        Ok(answer)
     }
 
     /// Refuses a call that `account` may neither send nor simulate.

@@ -14,9 +14,11 @@ mod limits;
 mod nodes;
 mod passes;
 mod reads;
+mod recent;
 mod records;
 mod reply;
 mod request;
+mod results;
 mod submit;
 mod table;
 
@@ -31,6 +33,7 @@ use axum::http::{HeaderValue, Request};
 use axum::response::Response;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
+use marrowgate_abi::Interface;
 use marrowgate_client::Client;
 pub use marrowgate_http::Currency;
 use marrowgate_os::{Naps, Priority, napping_pool};
@@ -39,6 +42,7 @@ use marrowgate_types::{Address, ChainId};
 use tokio_util::sync::CancellationToken;
 
 use self::limits::{Limits, Party, Seat};
+use self::recent::Recent;
 use self::reply::{Refusal, Reply};
 use self::request::Asked;
 pub use self::table::serves;
@@ -92,7 +96,11 @@ pub struct Gateway {
     proxies: Vec<IpAddr>,
     nodes: nodes::Nodes,
     passes: passes::Admitted,
-    interfaces: contracts::Interfaces,
+    interfaces: Recent<Address, Arc<Interface>>,
+    /// Whether a recipient is a part of another treasury, in which money would be stranded.
+    strands: Recent<Address, bool>,
+    /// Whether a ballot's votes are weighed.
+    by_shares: Recent<String, bool>,
     lists: gather::Lists,
     limits: Limits,
     naps: Naps,
@@ -123,7 +131,9 @@ impl Gateway {
             proxies: proxies.iter().map(IpAddr::to_canonical).collect(),
             nodes: nodes::Nodes::new(client),
             passes: passes::Admitted::default(),
-            interfaces: contracts::Interfaces::default(),
+            interfaces: Recent::new(),
+            strands: Recent::new(),
+            by_shares: Recent::new(),
             lists: gather::Lists::default(),
             limits: Limits::new(rate),
             naps: Naps::new(ROUND),

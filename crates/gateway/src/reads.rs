@@ -28,6 +28,10 @@ impl Gateway {
                 match read.subject {
                     Subject::Account if asked.address != Some(account) => Err(Refusal::not_own()),
                     Subject::Contract => self.contract_of(asked).map(drop),
+                    Subject::Recipient => match (self.contract_of(asked), asked.address) {
+                        (Err(_), Some(other)) if self.strands_money(other).await? => Ok(()),
+                        (served, _) => served.map(drop),
+                    },
                     _ => Ok(()),
                 }?;
                 self.check(&mut caller, read.least, asked.value("min_height")?).await?;

@@ -109,6 +109,10 @@ impl Refusal {
         }
     }
 
+    pub(crate) fn is_from_a_stale_node(&self) -> bool {
+        self.freshness.as_ref().is_some_and(|it| it.is_stale())
+    }
+
     pub(crate) fn into_response(self) -> Response {
         let mut response = self.freshness.map(|it| *it).unwrap_or_default().json(&self.problem);
         *response.status_mut() =

@@ -37,6 +37,8 @@ pub(crate) enum Subject {
     Transaction(&'static str),
     /// The address in the path is one of the treasury's contracts, or a named token.
     Contract,
+    /// The same, or it is another treasury's register or ballots, which clients refuse to pay.
+    Recipient,
 }
 
 pub(crate) struct Read {
@@ -128,7 +130,7 @@ pub(crate) use replies::{SIMULATION, TRANSACTION, VIEW};
 pub(crate) const ROUTES: &[(&str, &str, Access)] = {
     use Access::{Denied, Record, Simulate, Submit, View};
     use Standing::{Anyone, Holder, Invited};
-    use Subject::{Account, Chain, Contract, Transaction};
+    use Subject::{Account, Chain, Contract, Recipient, Transaction};
     use replies::*;
     &[
         ("POST", "/v1/transactions", Submit),
@@ -151,7 +153,7 @@ pub(crate) const ROUTES: &[(&str, &str, Access)] = {
             read(Invited, Transaction("/sender"), &["until", "hold_ms"], TRANSACTION)),
         ("GET", "/v1/transactions/{id}/signed",
             read(Holder, Transaction("/transaction/sender"), &[], SIGNED)),
-        ("GET", "/v1/contracts/{address}", read(Invited, Contract, &[], CONTRACT)),
+        ("GET", "/v1/contracts/{address}", read(Invited, Recipient, &[], CONTRACT)),
         ("GET", "/v1/contracts/{address}/replaced/{upgrade}", read(Holder, Contract, &[], CODE)),
         ("GET", "/v1/tokens/{token}", read(Holder, Chain, &[], SUPPLY)),
         ("GET", "/v1/tokens/{token}/accounts/{address}", read(Holder, Account, &[], TOKEN_BALANCE)),

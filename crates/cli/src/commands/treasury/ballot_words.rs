@@ -161,10 +161,13 @@ impl Poll {
         notes
     }
 
-    /// Whether the members and the shares behind a choice are known. A secret ballot tells only one.
+    /// Whether the members and the shares behind a choice are known. A secret ballot tells only one, and
+    /// a gateway gives 0 for shares that do not count.
     fn known(&self) -> (bool, bool) {
         let (is_open, by_shares) = (self.secret.is_none(), self.details.rules.by_shares);
-        (is_open || !by_shares, is_open || by_shares)
+        let is_blank = |Count { members, shares }| members > 0 && shares == 0;
+        let is_hidden = self.details.result.as_ref().is_some_and(|it| is_blank(it.turnout));
+        (is_open || !by_shares, by_shares || is_open && !is_hidden)
     }
 
     fn add_tally(&self, Tally { shares, voters }: &Tally, notes: &mut Notes) {

@@ -346,6 +346,76 @@ fn every_route_is_classified_and_only_four_answer_without_a_pass() {
 }
 
 #[test]
+fn a_result_shows_a_member_only_the_shares_that_count() {
+    let door = Door::open(1, [1, 7]);
+    ["ada", "cy"].into_iter().for_each(|id| door.claim(id));
+    for (id, rules) in [("equal", "--one-member-one-vote"), ("weighed", "")] {
+        door.board("ballot open", &format!("--id {id} Bakery? {rules}"));
+        door.as_member("ada", &format!("treasury ballot vote TREASURY --id {id} --abstain"));
+        door.as_member("cy", &format!("treasury ballot vote TREASURY --id {id} yes"));
+        _ = ["ballot close", "ballot tally"].map(|it| door.board(it, &format!("--id {id}")));
+    }
+    let shown = |id| door.as_member("ada", &format!("treasury ballot show TREASURY --id {id}"));
+    assert_eq!(
+        shown("weighed")["tally"][0],
+        json!({ "choice": "yes", "voters": 1, "shares": "7" })
+    );
+    assert_eq!(shown("equal")["tally"][0], json!({ "choice": "yes", "voters": 1, "shares": null }));
+    assert_eq!(door.board("ballot show", "--id equal")["tally"][0]["shares"], "7");
+
+    let interface = Interface::of_module(Part::Ballots.code()).unwrap().unwrap();
+    let (path, equal) =
+        (format!("/v1/contracts/{}/view", door.treasury.ballots), json!({ "id": "equal" }));
+    for (method, args, pointer, shares) in [
+        ("ballot", &equal, "/tally/shares/0", "0"),
+        ("counts", &equal, "/shares/0", "0"),
+        ("details", &equal, "/result/turnout/shares", "0"),
+        ("details", &equal, "/result/abstained/shares", "0"),
+        ("details", &json!({ "id": "weighed" }), "/result/turnout/shares", "9"),
+        ("ballots", &json!({ "skip": 0 }), "/0/tally/shares/0", "0"),
+        ("ballots", &json!({ "skip": 0 }), "/1/tally/shares/0", "7"),
+    ] {
+        let body = json!({ "method": method, "args": args });
+        let (_, reply) = door.ask(&door.pass("ada"), &path, Some(&body));
+        assert_eq!(reply["result"].pointer(pointer), Some(&json!(shares)), "{method}: {reply}");
+        let output = hex::decode(reply["output"].as_str().unwrap()).unwrap();
+        assert_eq!(
+            interface.method(method).unwrap().decode_output(&output).unwrap(),
+            reply["result"]
+        );
+    }
+}
+
+#[test]
+fn a_member_cannot_strand_money_in_another_treasury_and_can_still_pay_in_a_halt() {
+    let door = Door::open(2, [4, 4]);
+    door.claim("ada");
+    door.office.write("other.csv", "member,shares\ndi,1\n");
+    let made = door.office.run("ann", "treasury create other.csv --members 1 --total-shares 1");
+    let fund = made["treasury"].as_str().unwrap().parse().unwrap();
+    let other = block_on(Reader::open(&door.office.network.client, fund)).unwrap().treasury();
+    assert_ne!(other.fund, door.treasury.fund);
+    for part in [other.register, other.ballots] {
+        let signing = format!("--key ada --account {} --api {}", door.accounts["ada"], door.url);
+        let refusal = support::refusal(door.office.dir(), &format!("transfer {part} 1 {signing}"));
+        assert!(refusal.contains("money would be stranded"), "{refusal}");
+    }
+    door.as_member("ada", &format!("transfer {fund} 1"));
+
+    let pass = door.pass("ada");
+    let status = |path: String| door.ask(&pass, &format!("/v1/contracts/{path}"), None).0;
+    assert_eq!([fund.to_string(), format!("{}/replaced/0", other.register)].map(status), [404; 2]);
+    let devnet = &door.office.network.devnet;
+    devnet.node(1).pause().unwrap();
+    support::until("the node is behind", || devnet.node(0).status().filter(|it| it.stale));
+    assert_eq!(
+        [door.office.address("bob"), other.register].map(|it| status(it.to_string())),
+        [404, 200]
+    );
+    devnet.node(1).resume().unwrap();
+}
+
+#[test]
 fn a_member_sends_tokens_and_reads_only_their_own() {
     let door = Door::open(1, [4, 4]);
     door.claim("ada");
