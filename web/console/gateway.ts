@@ -59,6 +59,11 @@ export async function renewPass(account: Address, key: SigningKey) {
   if (!(key.isPasskey && passes.value.some(isAmple))) await holdPass(account, key);
 }
 
+/** The gateway's refusal of a spent invitation would otherwise stand for that of the device's own key. */
+export function dropInvitations(): void {
+  use(passes.value.filter((it) => !it.isInvitation));
+}
+
 export function dropPasses(): void {
   use([]);
 }

@@ -15,8 +15,8 @@ const NAME = "Rye & <Sons> Co-op";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([browser.close(), net.stop()]));
-const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di", "ed", "flo", "gus"]);
-await coop.run("dividend", "--id", "spring", "70");
+const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di", "ed", "flo", "gus", "hal"]);
+await coop.run("dividend", "--id", "spring", "80");
 await Promise.all([
   coop.run("bank offer", "--currency", "EUR"),
   coop.run("ballot open", "--id", "agm", "Buy the bakery?"),
@@ -168,6 +168,14 @@ test("a second device is added by the first, and replaces its own passkey", asyn
   assert.equal(await fresh.page.evaluate(() => localStorage.getItem("marrowgate.passes")), null);
 });
 
+test("a device that loses its key soon after its claim says so", async (t) => {
+  const [url, { link }] = await Promise.all([site(t), coop.invite("hal", "--delay", "1s")]);
+  const device = await phone(t, browser, url, true);
+  await claim(device, link);
+  await coop.run("replace-key", "hal", Key.generate().address);
+  await device.page.getByText("This device can no longer use the account.").waitFor();
+});
+
 test("a member with a key file names their account once, and votes", async (t) => {
   const [url, { key, account }] = await Promise.all([site(t), coop.claimWithKey("di")]);
   const device = await phone(t, browser, url, true);
@@ -193,6 +201,13 @@ test("the client signs a pass, and then reads and pays as that account alone", a
   assert.equal((await pay("5")).final, true);
   await assert.rejects(pay("1000000000"), { name: "Refused", code: "cannot_pay" });
   await assert.rejects(client.account(coop.fund), { code: "denied" });
+  const other = await Treasury.open(net.client, (await SmallCoop.create(net, ["ivy"])).fund);
+  const stranded = {
+    type: "transfer",
+    to: other?.register.info.address ?? "",
+    amount: "5",
+  } as const;
+  await assert.rejects(client.send(signer.sign(stranded)), /a treasury's register/);
   const treasury = (await Treasury.open(client, coop.fund)) ?? assert.fail();
   assert.equal((await treasury.member({ Address: account }))?.id, "ed");
   await assert.rejects(treasury.member({ Id: "ada" }), { code: "denied" });

@@ -4,7 +4,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import type { TestContext } from "node:test";
 import { PROGRAM } from "./devnet.ts";
-import { freePort, nginx } from "./proxies.ts";
+import { deployedNginx, freePort } from "./proxies.ts";
 import type { SmallCoop } from "./small-coop.ts";
 
 export async function startGateway(
@@ -21,11 +21,10 @@ export async function startGateway(
   await once(child.stdout, "data");
 }
 
-/** Starts one behind a TLS proxy, and gives its address. */
+/** Starts one behind the nginx that the manual sets up, and gives its address. */
 export async function gatewaySite(t: TestContext, coop: SmallCoop, ...options: string[]) {
   const port = await freePort();
-  const server = `location / { proxy_pass http://127.0.0.1:${port}; }`;
-  const { host } = await nginx(t, coop.net, { server, tls: true });
+  const { host } = await deployedNginx(t, coop.net, `127.0.0.1:${port}`);
   await startGateway(t, coop, port, `https://console.test:${host.split(":")[1]}`, ...options);
   return `https://${host}`;
 }

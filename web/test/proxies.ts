@@ -9,7 +9,7 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { promisify } from "node:util";
-import { type Devnet, until } from "./devnet.ts";
+import { type Devnet, ROOT, until } from "./devnet.ts";
 
 async function listen(server: Server): Promise<number> {
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -52,7 +52,7 @@ export interface Nginx {
 }
 
 /** nginx with its defaults, but for `server` and `http`: lines of those blocks. */
-export async function nginx(
+export function nginx(
   t: TestContext,
   net: Devnet,
   {
@@ -62,7 +62,31 @@ export async function nginx(
     http2 = false,
   }: { server: string; http?: string; tls?: boolean; http2?: boolean },
 ): Promise<Nginx> {
-  const [dir, port] = [await mkdtemp(join(net.dir, "nginx-")), await freePort()];
+  const options = `${http2 ? "http2" : ""} ${tls ? "ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem" : ""}`;
+  const site = (host: string) => `${http} server { listen ${host} ${options}; ${server} }`;
+  return startNginx(t, net, site, tls);
+}
+
+/** nginx with deploy/nginx.conf, in which only the addresses and the certificate are others. */
+export async function deployedNginx(t: TestContext, net: Devnet, gateway: string): Promise<Nginx> {
+  const deployed = await readFile(join(ROOT, "deploy/nginx.conf"), "utf8");
+  const site = (host: string) =>
+    deployed
+      .replace("server 127.0.0.1:7480", `server ${gateway}`)
+      .replace("listen 80", "listen unix:plain.sock")
+      .replace("listen 443", `listen ${host}`)
+      .replace(/\S+fullchain.pem/, "cert.pem")
+      .replace(/\S+privkey.pem/, "key.pem");
+  return startNginx(t, net, site, true);
+}
+
+async function startNginx(
+  t: TestContext,
+  net: Devnet,
+  site: (host: string) => string,
+  tls: boolean,
+): Promise<Nginx> {
+  const [dir, host] = [await mkdtemp(join(net.dir, "nginx-")), `127.0.0.1:${await freePort()}`];
   const request =
     "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem";
   const subject = "-subj /CN=node -addext subjectAltName=IP:127.0.0.1";
@@ -70,16 +94,14 @@ export async function nginx(
   const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
   const settings = `daemon off; master_process off; pid nginx.pid; events {}
     http {
-      access_log off; ${folders.map((name) => `${name}_temp_path ${name};`).join(" ")} ${http}
-      server {
-        listen 127.0.0.1:${port} ${http2 ? "http2" : ""} ${tls ? "ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem" : ""};
-        ${server}
-      }
+      access_log off; ${folders.map((name) => `${name}_temp_path ${name};`).join(" ")}
+      ${site(host)}
     }`;
   await writeFile(join(dir, "nginx.conf"), settings);
   const env = { PATH: `${process.env.PATH}:/usr/sbin` };
   const child = spawn("nginx", ["-p", dir, "-c", "nginx.conf", "-e", "error.log"], {
     env,
+    cwd: dir,
     stdio: "ignore",
   });
   await once(child, "spawn");
@@ -89,9 +111,8 @@ export async function nginx(
   if (child.exitCode !== null) {
     const log = await readFile(join(dir, "error.log"), "utf8");
     if (!log.includes("Address already in use")) throw new Error(log);
-    return nginx(t, net, { server, http, tls, http2 });
+    return startNginx(t, net, site, tls);
   }
-  const host = `127.0.0.1:${port}`;
   await until(() => fetch(`http://${host}/ready`).catch(() => null));
   return { host, certificate: join(dir, "cert.pem") };
 }

@@ -9,7 +9,7 @@ import {
   type Treasury,
 } from "../../client/index.ts";
 import { COOPERATIVE, duration, moment, READERS, shorten } from "../format.ts";
-import { holdPass, useSignedIn } from "../gateway.ts";
+import { dropInvitations, holdPass, useSignedIn } from "../gateway.ts";
 import { confirmed, LIVE, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { looksLikeAddress, MemberSearch } from "../parts/search.tsx";
@@ -23,6 +23,7 @@ import { OnItsWay, Send } from "./sending.tsx";
 /** The link's secret does not stay in the tab's history. */
 function enter(membership: Membership): void {
   signIn(membership);
+  dropInvitations();
   location.replace(routes.member);
 }
 
