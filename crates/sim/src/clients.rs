@@ -39,6 +39,8 @@ pub struct Clients {
     pub(crate) large_rivals: bool,
     /// Whether it includes that of members' accounts.
     members: bool,
+    /// Whether their devices have passkeys.
+    pub(crate) passkeys: bool,
     /// The token that it deals in, if any.
     token: Option<Address>,
     /// The fund's basis, as its officer last read it.
@@ -59,8 +61,12 @@ pub(crate) fn has_key(sender: Address) -> bool {
 
 /// Clients sign for real, because a node checks what it finds after damage in its inbox.
 fn signed(body: Body) -> Transaction {
-    let key = &KEYS[&body.signer()];
-    body.sign(key).expect("it is within the limits")
+    let signer = body.signer();
+    match KEYS.get(&signer) {
+        Some(key) => body.sign(key),
+        None => body.sign_by_passkey(members::passkey(signer)),
+    }
+    .expect("it is within the limits")
 }
 
 /// Has a new order name what the final state has. A retry keeps the basis that it had.
@@ -85,6 +91,7 @@ impl Clients {
             calls: true,
             large_rivals: false,
             members: false,
+            passkeys: false,
             token: None,
             basis: Basis::FIRST,
         }
@@ -168,7 +175,8 @@ impl Clients {
 
     pub(crate) fn invite_members(&mut self, cluster: &mut Cluster) {
         self.members = true;
-        let acts = members::founding(cluster).into_iter();
+        let coins = self.passkeys.then(members::coins_for_passkeys).into_iter().flatten();
+        let acts = members::founding(cluster).into_iter().chain(coins);
         let bodies = Vec::from_iter(acts.map(|act| with_basis(cluster, self.body_of(act))));
         cluster.submit(0, bodies.into_iter().map(signed).collect());
     }
@@ -207,7 +215,7 @@ impl Clients {
 
     fn draw(&mut self, cluster: &mut Cluster) -> Body {
         if self.members && cluster.random.random_ratio(2, 3) {
-            return self.body_of(members::draw(self.chain, cluster));
+            return self.body_of(members::draw(self.chain, self.passkeys, cluster));
         }
         if let Some(token) = self.token.filter(|_| cluster.random.random()) {
             let sender = address("user", cluster.random.random_range(0..USERS));

@@ -214,6 +214,7 @@ seen! {
     Sponsored: "sponsor paid a fee",
     SponsoredWait: "sponsored call waited or ran long",
     Denied: "key denied in a block",
+    ByPasskey: "a transaction that a passkey signed took effect",
     TakenBack: "unclaimed money taken back",
     TokenPayout: "payout in a token landed through a layer",
     TokenPayoutCancelled: "payout in a token cancelled as it ran",

@@ -1,8 +1,11 @@
 //! The traffic of members' accounts: invitations, claims, sponsored payments and calls, and changes
 //! of keys. Keys are drawn at random, so many transactions are signed by one that may not act.
 
+use std::sync::LazyLock;
+
 use marrowgate_types::{
-    Action, Address, Amount, ChainId, KeyChange, Motion, Order, Rules, Timestamp, invitation,
+    Action, Address, Amount, ChainId, KeyChange, Motion, Order, Rules, SoftPasskey, Timestamp,
+    invitation,
 };
 use rand::RngExt;
 
@@ -16,6 +19,14 @@ pub(crate) const DEVICES: usize = 3;
 pub(crate) const ALLOWANCE: Amount = Amount(600);
 /// Accounts 1 and 2 can be claimed. The invitation of this one expires at once.
 const UNCLAIMED: u32 = 3;
+
+/// Those of all devices but the last.
+static PASSKEYS: LazyLock<[SoftPasskey; DEVICES - 1]> =
+    LazyLock::new(|| [0, 1].map(SoftPasskey::from_seed));
+
+pub(crate) fn passkey(key: Address) -> &'static SoftPasskey {
+    PASSKEYS.iter().find(|it| it.address() == key).expect("it is a device's")
+}
 
 pub(crate) fn account(number: u32) -> Address {
     Address::of_member(Setup::worker(0), number)
@@ -48,14 +59,23 @@ pub(crate) fn founding(cluster: &Cluster) -> Vec<Act> {
     ]
 }
 
-pub(crate) fn draw(chain: ChainId, cluster: &mut Cluster) -> Act {
+/// The allowance covers only one of a passkey's transactions, so such members need coins from the start.
+pub(crate) fn coins_for_passkeys() -> [Act; 2] {
+    [1, 2].map(|number| pay(number, 50_000))
+}
+
+pub(crate) fn draw(chain: ChainId, has_passkeys: bool, cluster: &mut Cluster) -> Act {
+    let device = |index: usize| {
+        let passkey = PASSKEYS.get(index).filter(|_| has_passkeys);
+        passkey.map_or_else(|| address("device", index), SoftPasskey::address)
+    };
     let worker = cluster.audit.final_state().account(Setup::worker(0));
     let is_locked = worker.expect("memory does not fail").locked_by.is_some();
     let most = (cluster.audit.final_state().rules() >= Rules::SIXTH).then_some(Amount(u128::MAX));
     let random = &mut cluster.random;
     let (number, salt) = (pick(random, &[1, 1, 2]), random.random());
-    let signer = address("device", pick(random, &[0, 0, 0, 1, 2]));
-    let other = address("device", random.random_range(0..DEVICES));
+    let signer = device(pick(random, &[0, 0, 0, 1, 2]));
+    let other = device(random.random_range(0..DEVICES));
     // The allowance covers no long call, so a sponsored call waits only if it meets a lock, which is rare.
     let kinds = if is_locked && random.random() { 12..16 } else { 0..20 };
     let action = match random.random_range(kinds) {

@@ -21,6 +21,8 @@ pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
 pub const FIRST_SEED_WITH_TOKENS: u64 = 1_625_000;
 /// From this seed on, up to those with an upgrade, most of the traffic concerns members' accounts.
 pub const FIRST_SEED_WITH_MEMBERS: u64 = 1_750_000;
+/// The same, and all devices but one have passkeys that sign for themselves.
+pub const FIRST_SEED_WITH_PASSKEYS: u64 = 1_875_000;
 /// From this seed on, a chain begins under rules 3, and is upgraded to rules 4 among its faults.
 pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
 /// From this seed on, the operators change seats and parameters among a narrower set of faults.
@@ -134,6 +136,7 @@ impl Run {
                 let guardian = run.cluster.audit.final_state().code(Setup::worker(0));
                 guardian.expect("memory does not fail").is_some()
             })?;
+            run.clients.passkeys = seed >= FIRST_SEED_WITH_PASSKEYS;
             run.clients.invite_members(&mut run.cluster);
             run.pass_ms(2 * slot_ms)?;
         }

@@ -285,6 +285,8 @@ impl Chain {
         }
         counts[Seen::Step] += block.block.continuations.len() as u64;
         counts[Seen::Repeat] += block.outcome.repeats.len() as u64;
+        let by_passkey = block.transactions().filter(|it| it.body().conditions.by_passkey);
+        let by_passkey = Vec::from_iter(by_passkey.map(|it| it.id()));
         for receipt in &block.outcome.receipts {
             let long = receipt.call().is_some_and(|call| call.steps > 0);
             if long && receipt.status == Status::Succeeded {
@@ -301,6 +303,8 @@ impl Chain {
             counts[Seen::SponsoredWait] += u64::from(receipt.sponsored && !receipt.ended());
             counts[Seen::Denied] +=
                 u64::from(!receipt.has_used_its_nonce() && !receipt.has_lost_its_nonce());
+            counts[Seen::ByPasskey] +=
+                u64::from(receipt.status == Status::Succeeded && by_passkey.contains(&receipt.id));
             counts[Seen::TakenBack] += receipt.taken_back().len() as u64;
             let is_payout = long && receipt.call().is_some_and(|it| it.method == issuer::METHOD);
             let is_large = receipt.call().is_some_and(|it| it.payees.is_none());

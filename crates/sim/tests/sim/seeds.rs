@@ -3,8 +3,8 @@
 use marrowgate_sim::{
     FIRST_SEED_FROM_RULES_5, FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY,
     FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES,
-    FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_STORY,
-    FIRST_SEED_WITH_TOKENS, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
+    FIRST_SEED_WITH_PASSKEYS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION,
+    FIRST_SEED_WITH_STORY, FIRST_SEED_WITH_TOKENS, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -21,7 +21,7 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad, Seen::Starved];
     let elsewhere = [
         &elsewhere[..],
-        &[Seen::RestartAfterWipe],
+        &[Seen::RestartAfterWipe, Seen::ByPasskey],
         &Seen::OF_UPGRADES,
         &Seen::OF_MEMBERS,
         &Seen::OF_TOKENS,
@@ -53,6 +53,12 @@ fn seeds_with_members_accounts_let_only_their_keys_spend_and_conserve_money() {
     for seen in Seen::OF_MEMBERS {
         assert!(sweep.seeds[seen] >= 5, "too few reached: {}\n{sweep}", seen.words());
     }
+}
+
+#[test]
+fn seeds_with_passkeys_do_the_same() {
+    let sweep = passes((FIRST_SEED_WITH_PASSKEYS..).take(60), None);
+    assert!(sweep.seeds[Seen::ByPasskey] >= 20, "too few had a passkey that acted:\n{sweep}");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! A passkey that signs for itself is a key like any other, but for its price and its rules.
 
+mod model;
+
 use marrowgate_types::{
     Assertion, MAX_ASSERTED_BYTES, PASSKEY_UNITS, Passkey, SoftPasskey, Witness,
 };
