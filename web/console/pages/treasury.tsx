@@ -66,7 +66,7 @@ export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Wh
             <Text>{member.id}</Text>
           </strong>{" "}
           at <AccountLink address={member.address} /> holds <strong>{count(member.shares)}</strong>{" "}
-          shares, which is also their weight in a new ballot.
+          shares.
         </p>
       )}
       {("Id" in who ? who.Id !== member?.id : who.Address !== member?.address) && (

@@ -10,7 +10,7 @@ import {
   type StatementLine,
   termsOf,
 } from "../../client/index.ts";
-import { count } from "../format.ts";
+import { CURRENCY, count } from "../format.ts";
 import { Badge, Coins, Text } from "./basics.tsx";
 import type { Column } from "./table.tsx";
 
@@ -49,7 +49,7 @@ function Deductions({ row }: { row: Row }) {
       <div>
         <span>=</span>
         <Coins amount={row.amount} bare />
-        <span>{isByBank(row) ? "paid" : "coins paid"}</span>
+        <span>{isByBank(row) ? "paid" : `${CURRENCY} paid`}</span>
       </div>
     </>
   );
@@ -93,7 +93,7 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
           <Coins amount={gross} bare />
           <span>
             {isReturn(dividend.order) && "paid again, since the bank returned "}
-            {row.note ? <Text>{row.note}</Text> : "coins in the list"}
+            {row.note ? <Text>{row.note}</Text> : `${CURRENCY} in the list`}
           </span>
         </div>
         <Deductions row={row} />
@@ -110,7 +110,7 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
       <div>
         <span />
         <Coins amount={dividend.order.amount} bare />
-        <span>coins in the dividend</span>
+        <span>{CURRENCY} in the dividend</span>
       </div>
       <div>
         <span>×</span>
@@ -127,8 +127,8 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
         <Coins amount={gross} bare />
         <span>
           {gross === 0n && BigInt(terms.minimum) > 0n
-            ? "coins: under the minimum"
-            : "coins, rounded down"}{" "}
+            ? `${CURRENCY}: under the minimum`
+            : `${CURRENCY}, rounded down`}{" "}
           {isRight ? (
             <Badge tone="good">adds up</Badge>
           ) : (
