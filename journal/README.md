@@ -244,6 +244,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [sweeps](sweeps.md) | What did 100,000 seeds find that 1,000 did not? |
 | [audit](audit.md) | What can a replay check from outside? |
 | [promise-check](promise-check.md) | How are the promises checked by code that shares nothing with the node? |
+| [upgrade-and-recovery-trials](upgrade-and-recovery-trials.md) | Do the upgrade notes and the runbook work for someone who wrote neither? |
 | [hardening](hardening.md) | What did a second reading of the code and its tests find? |
 | [ci](ci.md) | How does CI fit in 15 minutes? |
 | [manual](manual.md) | How is the manual laid out, and kept true? |

@@ -86,6 +86,8 @@ async fn chain(client: &Client, global: &Global) -> anyhow::Result<()> {
     }
     fields.add("pending", format_args!("{} transactions at this node", status.pending));
     if status.ready && !global.json {
+        // A node stays ready for a few slots after the chain has stopped, and is then never current again.
+        let client = showing_stale(global, client);
         fields.add_each("committee", client.chain().await.ok().map(|it| it.committee));
         let live = client.at(Level::Confirmed).computations().await?.computations;
         fields.add("live", format_args!("{} computations", live.len()));

@@ -16,6 +16,7 @@ if not CONTROL:
     lose_disks(net, follower)
 assert net.reach(1200, seconds=200) and net.change("--add", net.home(4) / "card.json")
 if not CONTROL:
+    net.set(follower, "committee", f'"{net.pin()}"')
     net.start(follower)
 assert net.reach(net.height() + 5, follower)
 say(net.get("/v1/holdings", follower))

@@ -4,18 +4,21 @@ Five stopped homes are moved, and started once with --trust-disk. No block is lo
 branch. Later one is off while two get new disks, one after the other, and fetch a state. Then the other two
 fail, and the first comes back. Three of five run, but nobody can name its last block, so it stays there for
 good. Its log's advice is then followed. With --control the homes were never moved.
+
+With --rules-5 they are not moved either, since that takes a restart, which would end the doubts of an older
+chain. If the producer waits there, the restart that its log advises must lose nothing, and end the wait.
 """
 
 import shutil
 
-from harness.case import CONTROL, say, until, verdict, wait_for
+from harness.case import CONTROL, RULES_5, say, until, verdict, wait_for
 from harness.changing import Changing
 from harness.operating import lose_disks
 from harness.runbook import restart
 
 net, sleeper = Changing(5, 0, "600ms", settings=["chain.checkpoint_blocks=16"]), 4
 assert net.reach(3)
-if not CONTROL:
+if not CONTROL and not RULES_5:
     net.stop()
     for i in range(5):
         data = net.home(i) / "data"
@@ -46,4 +49,6 @@ assert net.height() < 128, "the segment is complete"
 height = confirmed() + 5
 goes_on = until(lambda: confirmed() > height, 60)
 say(net.states(), net.log(sleeper, 6), net.log(0, 2))
+if RULES_5 and not goes_on:
+    assert restart(net, (0, 1, sleeper), without=(2, 3))["lossless"] and net.reach(height, sleeper)
 verdict(not goes_on, "three of five producers run, and make no block", "the majority makes blocks")
