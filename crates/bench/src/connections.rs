@@ -37,9 +37,33 @@ pub(super) struct Connections {
     hosts: Vec<String>,
     /// For each node, with the longest idle first.
     idle: Mutex<Vec<VecDeque<Sender>>>,
-    permits: Arc<Semaphore>,
-    /// For each node, so that the members who are stuck at one leave connections for the others.
+    permits: Permits,
+    /// For the members who are paying. They are an eighth fewer, since some ask two nodes at once.
+    seats: Permits,
+}
+
+struct Permits {
+    all: Arc<Semaphore>,
+    /// For each node, so that the members who are stuck at one leave some for the others.
     shares: Vec<Arc<Semaphore>>,
+}
+
+impl Permits {
+    fn new(nodes: usize, most: usize, each: usize) -> Self {
+        let shares = (0..nodes).map(|_| Arc::new(Semaphore::new(each))).collect();
+        Self { all: Arc::new(Semaphore::new(most)), shares }
+    }
+
+    fn are_out(&self, node: usize) -> bool {
+        self.all.available_permits().min(self.shares[node].available_permits()) == 0
+    }
+
+    async fn take(&self, node: usize) -> [OwnedSemaphorePermit; 2] {
+        let permit = async |of: &Arc<Semaphore>| {
+            of.clone().acquire_owned().await.expect("it is never closed")
+        };
+        [permit(&self.shares[node]).await, permit(&self.all).await]
+    }
 }
 
 impl Connections {
@@ -55,21 +79,25 @@ impl Connections {
         Ok(Arc::new(Self {
             hosts: urls.iter().map(host).collect::<Result<_, _>>()?,
             idle: Mutex::new(urls.iter().map(|_| VecDeque::new()).collect()),
-            permits: Arc::new(Semaphore::new(most)),
-            shares: urls.iter().map(|_| Arc::new(Semaphore::new(each))).collect(),
+            permits: Permits::new(urls.len(), most, each),
+            seats: Permits::new(urls.len(), most - most / 8, each - each / 8),
         }))
     }
 
     /// Whether a request to `node` would have to wait for a connection.
     pub(super) fn is_full(&self, node: usize) -> bool {
-        self.permits.available_permits().min(self.shares[node].available_permits()) == 0
+        self.permits.are_out(node)
+    }
+
+    /// Waits until a member of `node` can begin, and says whether they had to wait. A member who waited
+    /// for a connection later would take their node for silent, and send a copy to another.
+    pub(super) async fn seat(&self, node: usize) -> ([OwnedSemaphorePermit; 2], bool) {
+        let has_to_wait = self.seats.are_out(node);
+        (self.seats.take(node).await, has_to_wait)
     }
 
     pub(super) async fn take(self: &Arc<Self>, node: usize) -> Connection {
-        let permit = async |of: &Arc<Semaphore>| {
-            of.clone().acquire_owned().await.expect("it is never closed")
-        };
-        let _permits = [permit(&self.shares[node]).await, permit(&self.permits).await];
+        let _permits = self.permits.take(node).await;
         Connection { pool: self.clone(), node, open: None, _permits }
     }
 
@@ -78,7 +106,7 @@ impl Connections {
         let mut idle = self.idle.lock();
         let found = std::iter::from_fn(|| idle[node].pop_front()).find(|it| !it.is_closed());
         let count = || idle.iter().map(VecDeque::len).sum::<usize>();
-        if found.is_none() && count() > self.permits.available_permits() {
+        if found.is_none() && count() > self.permits.all.available_permits() {
             idle.iter_mut().max_by_key(|it| it.len()).and_then(VecDeque::pop_front);
         }
         found

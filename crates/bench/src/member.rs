@@ -70,11 +70,19 @@ pub(super) async fn pay(
     transaction: &Transaction,
 ) {
     let nodes = known_nodes(run, senders, from);
-    if !run.scenario.load.retry_when_full && connections.is_full(nodes[0]) {
+    let _seat = if run.scenario.load.retry_when_full {
+        let (seat, has_waited) = connections.seat(nodes[0]).await;
+        if has_waited {
+            run.record.lock().waited_for_connection += 1;
+        }
+        Some(seat)
+    } else if connections.is_full(nodes[0]) {
         let mut record = run.record.lock();
         record.waited_for_connection += 1;
         return record.give_up(transaction.id());
-    }
+    } else {
+        None
+    };
     let member = Member {
         run,
         connections,
