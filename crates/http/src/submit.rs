@@ -10,6 +10,7 @@
 mod gather;
 mod rejudge;
 mod repeats;
+mod room;
 mod statuses;
 mod turns;
 mod verdict;
@@ -36,6 +37,7 @@ use utoipa::ToSchema;
 
 pub(super) use self::gather::Groups;
 pub(super) use self::repeats::Screen;
+pub(super) use self::room::RoomQueue;
 use self::statuses::Held;
 pub(super) use self::turns::Turns;
 use self::verdict::{TxSummary, VERDICT_BYTES};
@@ -62,13 +64,36 @@ enum Submission {
 }
 
 /// A request, as far as it has been checked.
+#[derive(Clone)]
 struct Checked {
     /// One for each transaction sent. Those in `valid` count as accepted for now.
     verdicts: Vec<SubmittedTransaction>,
     valid: Vec<Transaction>,
 }
 
+/// What came of one attempt to have a request taken.
+struct Offered {
+    verdicts: Vec<SubmittedTransaction>,
+    /// Why the node's state may have been too old to judge it on.
+    doubt: Option<Problem>,
+}
+
+impl Offered {
+    fn is_busy(&self) -> bool {
+        let is_busy = |it: &SubmittedTransaction| {
+            matches!(it.verdict, Verdict::Refused(Problem { code: ErrorCode::Busy, .. }))
+        };
+        self.verdicts.iter().all(is_busy)
+    }
+}
+
 impl Checked {
+    /// Whether it is a lone transaction that competes with payments for room. A cancel must not wait behind those.
+    fn may_queue(&self) -> bool {
+        let competes = |action| is_call(action) || !Door::has_own_share(action);
+        self.verdicts.len() == 1 && self.valid.iter().any(|it| competes(&it.body().action))
+    }
+
     /// Keeps from the replica those whose action `is_barred`.
     fn bar(&mut self, api: &Api, problem: &Problem, is_barred: impl Fn(&Action) -> bool) {
         let provisional = self.verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
@@ -130,28 +155,23 @@ pub(super) async fn submit(
         let busy = Refused::busy("with transactions that need not wait").into_problem();
         checked.bar(&api, &busy, is_call);
     }
-    let freshness = api.freshness();
-    let doubt = freshness.doubt().map(|cause| not_ready(&cause));
-    let unmet = freshness.require(demand, moment()).err().map(Refused::into_problem);
-    if let Some(doubt) = &doubt {
-        checked.bar(&api, doubt, is_call);
-    }
-    if let Some(full) = &full {
-        checked.bar(&api, full, |action| !Door::has_own_share(action));
-    }
-    let Checked { mut verdicts, valid } = checked;
-    let may_wait = one_shot.is_none() && doubt.is_none();
+    let may_wait = one_shot.is_none() && api.freshness().is_current(moment());
     let deadline = came + if may_wait { hold.longest() } else { Duration::ZERO };
-    let held = hold.until.map(|until| Held::begin(&api, &verdicts, (until, at), deadline));
+    let held = hold.until.map(|until| Held::begin(&api, &checked.verdicts, (until, at), deadline));
     let held = held.transpose()?;
-    let reply_bytes = if held.is_some() { 0 } else { verdicts.len() * VERDICT_BYTES };
+    let reply_bytes = if held.is_some() { 0 } else { checked.verdicts.len() * VERDICT_BYTES };
     let mut room = ReplyPermit::take(&api.lanes.replies, reply_bytes)?;
+    let patience = RoomQueue::patience(deadline).filter(|_| held.is_some() && checked.may_queue());
+    let again = patience.map(|until| (until, checked.clone()));
 
     // Nothing may fail from here on, since transactions may have been stored.
-    let doubt = doubt.or(unmet);
-    let answers = answer(&api, valid, doubt.clone()).await;
-    let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
-    provisional.zip(answers).for_each(|(one, answer)| (one.verdict, one.holders) = answer);
+    let mut offered = offer(&api, checked, demand, full.as_ref()).await;
+    if let Some((until, checked)) = again.filter(|_| offered.is_busy()) {
+        let wait = (until, || api.node.door().is_shut(moment()));
+        let attempt = || offer(&api, checked.clone(), demand, None);
+        offered = Box::pin(api.room_queue.retry((offered, Offered::is_busy), wait, attempt)).await;
+    }
+    let Offered { mut verdicts, doubt } = offered;
     let least_holders = verdicts.iter().filter_map(|one| one.holders).min();
     verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
     drop(payload);
@@ -185,6 +205,29 @@ pub(super) async fn submit(
         response.headers_mut().insert(HOLDERS, u16::from(holders).into());
     }
     Ok(room.fill(response).await)
+}
+
+/// Has the node take what it can. Ordinary transactions get the refusal of a node that is `full`.
+async fn offer(
+    api: &Arc<Api>,
+    mut checked: Checked,
+    demand: Demand,
+    full: Option<&Problem>,
+) -> Offered {
+    let freshness = api.freshness();
+    let doubt = freshness.doubt().map(|cause| not_ready(&cause));
+    let unmet = freshness.require(demand, moment()).err().map(Refused::into_problem);
+    if let Some(doubt) = &doubt {
+        checked.bar(api, doubt, is_call);
+    }
+    if let Some(full) = full {
+        checked.bar(api, full, |action| !Door::has_own_share(action));
+    }
+    let (Checked { mut verdicts, valid }, doubt) = (checked, doubt.or(unmet));
+    let answers = answer(api, valid, doubt.clone()).await;
+    let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
+    provisional.zip(answers).for_each(|(one, answer)| (one.verdict, one.holders) = answer);
+    Offered { verdicts, doubt }
 }
 
 /// The reply to `until`, with the verdict on each transaction that has no status.

@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use marrowgate_client::api::{JsonTransaction, TxStatus};
+use marrowgate_client::api::{ErrorCode, JsonTransaction, TxStatus, Verdict};
 use marrowgate_devnet::Plan;
-use marrowgate_types::{Params, Transaction, TxId};
+use marrowgate_types::{Params, Transaction, TxId, Units};
 use serde_json::{Value, json};
 
 use super::harness::{FINAL, call, endless, http_client, pay, plan, user};
@@ -163,4 +163,20 @@ async fn a_node_that_is_behind_refuses_at_once_or_keeps_the_request_until_it_has
     let ((code, reply), (asked, _), ()) = tokio::join!(posting, asking, resume);
     assert_eq!((code, &reply["status"]), (200, &json!("succeeded")), "{reply}");
     assert!([200, 404].contains(&asked), "{asked}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_payment_with_a_long_hold_waits_at_a_full_node_until_a_block_has_made_room() {
+    let params =
+        Params { block_time_ms: 3_000, ordinary_units: Units(100_000), ..Params::default() };
+    let net = Network::start(&Plan::new(1, 0, params));
+    let payment = || net.sign(pay(user(1).address(), 1));
+    let is_busy = |it: &Verdict| matches!(it, Verdict::Refused(it) if it.code == ErrorCode::Busy);
+    let is_full = async || {
+        let list = Vec::from_iter((0..1_000).map(|_| payment()));
+        net.client.try_submit(&list).await.unwrap().iter().any(is_busy)
+    };
+    while !is_full().await {}
+    let (code, reply) = post(&net, 0, "until=final&hold_ms=25000", sent(&payment())).await;
+    assert_eq!((code, &reply["status"]), (200, &json!("succeeded")), "{reply}");
 }

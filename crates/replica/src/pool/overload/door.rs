@@ -211,6 +211,11 @@ impl Door {
             || matches!(action, Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. })
     }
 
+    /// Whether it keeps ordinary transactions out for lack of room.
+    pub fn is_shut(&self, now: Moment) -> bool {
+        self.0.lock().shut.is_some_and(|(until, _)| now < until)
+    }
+
     /// Keeps ordinary transactions out for `ms`.
     pub(crate) fn shut(&self, now: Moment, ms: u64) {
         self.0.lock().shut = Some((now.after_ms(ms), ms));
