@@ -124,7 +124,6 @@ impl Outbox {
 
     /// Notes that a peer has checked what this node sent it.
     pub(super) fn receipt(&mut self, around: &Around<'_>, from: Peer, name: Name) {
-        self.window.judge(from, has_slow_processor(around, from));
         self.window.receipt(
             from,
             name,
@@ -352,15 +351,6 @@ impl Outbox {
         self.forward_at_ms = self.forwarded.due_ms().max(now_ms + FORWARD_GAP_MS);
         around.io.reached(self.forward_at_ms);
     }
-}
-
-/// Whether half of the linked producers claim at least twice the capacity that the producer `peer` does.
-fn has_slow_processor(around: &Around<'_>, peer: Peer) -> bool {
-    let producers = || around.peers.links.iter().filter(|(it, _)| it.producer().is_some());
-    let claims = || producers().map(|(&it, link)| (it, link.status.vitals.capacity_units));
-    claims().find(|it| it.0 == peer).is_some_and(|(_, own)| {
-        2 * claims().filter(|&(_, units)| own < units / 2).count() >= claims().count()
-    })
 }
 
 #[cfg(test)]

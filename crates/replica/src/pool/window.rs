@@ -8,15 +8,12 @@
 //! It changes only when a flight ends, and shrinks only by a part then. So it outlasts the gaps between
 //! a producer's batches, and the receivers' pause at each block.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::Peer;
 
 /// The time that what is sent may spend in queues. Votes share a line's queue.
 const QUEUE_MS: u64 = 120;
-/// How much longer a flight may wait for a straggler whose processor is slow. That checks each batch late
-/// however few are sent, so its delay shows no queue, and holds up no vote as one on a thin link would.
-const STRAGGLER_MS: u64 = 600;
 /// The window of a node that has been idle: 20 ms of 100 Mbit/s.
 const LEAST_BYTES: usize = 256 << 10;
 /// On a thin link that is seconds. So each flight that crawls halves the window, down to this, and quick
@@ -52,15 +49,6 @@ impl Flight {
         let late_ms = self.holders.values().flatten().min().map(|first_ms| 2 * first_ms + QUEUE_MS);
         self.holders.iter().filter(move |&(_, &ms)| ms > late_ms).map(|(&peer, _)| peer)
     }
-
-    /// What is excused of the time that it took.
-    fn excused_ms(&self, took_ms: u64, slow: &BTreeSet<Peer>) -> u64 {
-        let prompt = self.holders.iter().filter(|it| !slow.contains(it.0));
-        let prompt_ms = prompt.filter_map(|(_, &ms)| ms).max();
-        prompt_ms
-            .filter(|_| self.stragglers().any(|it| slow.contains(&it)))
-            .map_or(0, |prompt_ms| (took_ms - prompt_ms).min(STRAGGLER_MS))
-    }
 }
 
 pub(super) struct Window {
@@ -74,10 +62,6 @@ pub(super) struct Window {
     idle_bytes: usize,
     quickest_ms: u64,
     latest_ms: u64,
-    /// What has lately been excused of flights' times.
-    excused_ms: u64,
-    /// The peers whose processors are slow.
-    slow: BTreeSet<Peer>,
     /// Whether all flights share one link, on which a lost packet holds them all up for a round trip.
     stalls: bool,
     /// When a flight last waited for each.
@@ -96,8 +80,6 @@ impl Default for Window {
             idle_bytes: LEAST_BYTES,
             quickest_ms: FIRST_GUESS_MS,
             latest_ms,
-            excused_ms: 0,
-            slow: BTreeSet::new(),
             stalls,
             stragglers: BTreeMap::new(),
         }
@@ -209,11 +191,6 @@ impl Window {
         }
     }
 
-    /// Notes whether a peer's processor is slow.
-    pub(super) fn judge(&mut self, peer: Peer, is_slow: bool) {
-        _ = if is_slow { self.slow.insert(peer) } else { self.slow.remove(&peer) };
-    }
-
     /// Notes that a peer holds a flight which it will not acknowledge, or need not.
     pub(super) fn presume(&mut self, holder: Peer, name: Name) {
         for flight in self.flights.iter_mut().filter(|flight| flight.name == name) {
@@ -230,8 +207,8 @@ impl Window {
     pub(super) fn update(&mut self, now_ms: u64, enough: usize) -> Vec<u64> {
         let mut times_ms = Vec::new();
         let horizon_ms = self.horizon_ms();
-        let kept_ms = horizon_ms + self.excused_ms;
-        while let Some((_, bytes)) = self.landed.pop_front_if(|(at, _)| *at + kept_ms <= now_ms) {
+        while let Some((_, bytes)) = self.landed.pop_front_if(|(at, _)| *at + horizon_ms <= now_ms)
+        {
             self.landed_bytes -= bytes;
         }
         let (quick_ms, crawling_ms) = match self.stalls {
@@ -252,17 +229,14 @@ impl Window {
                 times_ms.push(took_ms);
                 self.stragglers.extend(flight.stragglers().map(|peer| (peer, now_ms)));
             }
-            let excused_ms = if has_landed { flight.excused_ms(took_ms, &self.slow) } else { 0 };
-            self.excused_ms = excused_ms.max(self.excused_ms * 7 / 8);
-            let queued_ms = took_ms - excused_ms;
-            if queued_ms >= crawling_ms {
+            if took_ms >= crawling_ms {
                 self.least_bytes = (self.least_bytes / 2).max(THINNEST_BYTES);
                 self.size_bytes /= 2;
-            } else if queued_ms <= quick_ms {
+            } else if took_ms <= quick_ms {
                 self.least_bytes = (self.least_bytes + flight.bytes).min(self.idle_bytes);
             }
             // Slow flights that add up to a window take half of it.
-            let cut_bytes = if queued_ms > horizon_ms { flight.bytes / 2 } else { 0 };
+            let cut_bytes = if took_ms > horizon_ms { flight.bytes / 2 } else { 0 };
             let least_bytes = self.landed_bytes.max(self.least_bytes);
             self.size_bytes = self.size_bytes.saturating_sub(cut_bytes).max(least_bytes);
             (self.quickest_ms, self.latest_ms) = (self.quickest_ms.min(took_ms), took_ms);
@@ -310,34 +284,6 @@ mod tests {
             let (percent, longest_ms) = saturate(bytes_per_ms, round_trip_ms);
             assert!(percent >= 95 && longest_ms <= 2 * QUEUE_MS, "{percent}%, {longest_ms} ms");
         }
-    }
-
-    /// The bytes a millisecond that get through if one peer answers at once, and a needed one after 400 ms.
-    fn beside_a_straggler(is_slow: bool) -> usize {
-        const BYTES: usize = 32 << 10;
-        let [prompt, late] = [1, 2].map(|id| Peer::Producer(ProducerId(id)));
-        let (mut window, mut receipts, mut sent) = (Window::default(), VecDeque::new(), 0);
-        window.judge(late, is_slow);
-        for now_ms in (0..10_000u64).step_by(10) {
-            while let Some((_, name)) = receipts.pop_front_if(|(at, _)| *at <= now_ms) {
-                window.receipt(late, name, 1, now_ms);
-            }
-            window.update(now_ms, 2);
-            if window.has_room(false) {
-                let name = marrowgate_types::Hash::of(&now_ms.to_le_bytes()).0;
-                window.send(name, BYTES, false, now_ms);
-                window.receipt(prompt, name, 1, now_ms + 5);
-                receipts.push_back((now_ms + if now_ms == 0 { 10 } else { 400 }, name));
-                sent += BYTES;
-            }
-        }
-        sent / 10_000
-    }
-
-    #[test]
-    fn only_a_slow_processors_steady_delay_does_not_narrow_the_window() {
-        let [thin, slow] = [false, true].map(beside_a_straggler);
-        assert!(thin < 800 && slow > 2 * thin, "{thin} {slow}");
     }
 
     #[test]
