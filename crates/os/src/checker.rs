@@ -4,12 +4,12 @@
 //! than in a group of 64. The busier the node, the larger its groups, and the less each signature
 //! costs. Every caller gets the answer that it would have got alone.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_types::{Claim, SharedEpochs, Slots, Timestamp};
+use marrowgate_types::{Claim, ProducerId, SharedEpochs, Slots, Timestamp};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -24,6 +24,9 @@ const LONG_LIST: usize = 1_024;
 const GATHER_PER_CLAIM: Duration = Duration::from_micros(100);
 /// How long a batch may wait. The producers seal together, and this covers the trips from distant sites.
 const BATCH_GATHER_MS: u64 = 50;
+/// It waits only if its link had been idle for this long. A busier link reads nothing meanwhile, so with
+/// slow checks it would fall ever further behind. See `journal/a-busy-link-does-not-gather.md`.
+const IDLE_LINK: Duration = Duration::from_millis(2 * BATCH_GATHER_MS);
 /// No batch waits this near to the start of a slot, when a block may be waiting for it.
 const NEAR_SLOT_MS: u64 = 120;
 
@@ -34,7 +37,7 @@ pub enum Gather {
     Never,
     /// For up to this long after a group that several callers shared. A lone caller never waits.
     InCompany(Duration),
-    /// While no block can be waiting for it.
+    /// A producer's batch does, while neither a block nor its link can be waiting for it.
     BetweenSlots(SharedEpochs),
 }
 
@@ -66,6 +69,8 @@ struct Shared {
     wake: Condvar,
     threads: usize,
     gather: Gather,
+    /// When each producer's last batch was answered.
+    answered: Mutex<BTreeMap<ProducerId, Instant>>,
 }
 
 struct Queue {
@@ -103,10 +108,10 @@ impl Checker {
         priority: Priority,
         gather: Gather,
     ) -> io::Result<Self> {
-        let (lists, claims, working, aside) = Default::default();
+        let (lists, claims, working, aside, answered) = Default::default();
         let queue =
             Mutex::new(Queue { lists, claims, gather_until: Instant::now(), working, aside });
-        let shared = Arc::new(Shared { queue, wake: Condvar::new(), threads, gather });
+        let shared = Arc::new(Shared { queue, wake: Condvar::new(), threads, gather, answered });
         for _ in 0..threads {
             let shared = shared.clone();
             std::thread::Builder::new().name(name.into()).spawn(move || {
@@ -133,8 +138,16 @@ impl Checker {
 
     /// Whether every signature is valid.
     pub async fn all_hold(&self, claims: Vec<Claim>) -> bool {
-        let patience = self.0.gather.patience(claims.len(), now());
-        self.queue(claims, patience).await
+        self.queue(claims, Duration::ZERO).await
+    }
+
+    /// The same for a batch that has come by the link to a producer.
+    pub async fn batch_holds(&self, from: ProducerId, claims: Vec<Claim>) -> bool {
+        let was_idle = self.0.answered.lock().get(&from).is_none_or(|at| at.elapsed() >= IDLE_LINK);
+        let patience = self.0.gather.patience(claims.len(), now()) * u32::from(was_idle);
+        let holds = self.queue(claims, patience).await;
+        self.0.answered.lock().insert(from, Instant::now());
+        holds
     }
 
     async fn queue(&self, claims: Vec<Claim>, patience: Duration) -> bool {

@@ -109,10 +109,12 @@ impl Links {
             }
             claims => claims?,
         };
-        let holds = match &message {
+        let holds = match (&message, from.producer()) {
             _ if claims.is_empty() => true,
             _ if room.paced => self.follower_checker.all_hold(claims.clone()).await,
-            Message::Batches(_) => self.batch_checker.all_hold(claims.clone()).await,
+            (Message::Batches(_), Some(id)) => {
+                self.batch_checker.batch_holds(id, claims.clone()).await
+            }
             _ => Claim::all_hold(&claims),
         };
         holds.then_some(()).ok_or(BadMessage::BadSignature)?;
@@ -329,7 +331,7 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use marrowgate_disk::MemDisk;
-    use marrowgate_os::{Gather, Priority};
+    use marrowgate_os::{Gather, Priority, now, spare_time};
     use marrowgate_replica::{Config, HeldBatch};
     use marrowgate_types::{
         Action, Amount, Batch, BatchKind, Body, Conditions, Genesis, Nonce, Params, Producer,
@@ -356,7 +358,8 @@ mod tests {
         };
         let config = Config::new(Arc::new(genesis), key(0), [0; 32]);
         let replica = Replica::open(config, Arc::new(MemDisk::new()), clocks()).unwrap();
-        let checker = Checker::start("checks", 1, Priority::Chain, Gather::Never).unwrap();
+        let gather = Gather::BetweenSlots(replica.epochs());
+        let checker = Checker::start("checks", 1, Priority::Chain, gather).unwrap();
         Links {
             epochs: replica.epochs(),
             verifier: replica.verifier(),
@@ -368,26 +371,53 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_batch_that_was_checked_is_not_checked_again_before_the_replica_has_it() {
-        let (links, author, sender) = (links(), ProducerId(1), key(2).address());
-        let chain = links.epochs.current().committee.chain();
-        let action = Action::Transfer { to: sender, amount: Amount(1) };
+    const AUTHOR: ProducerId = ProducerId(1);
+
+    fn batch(links: &Links, nonce: u64) -> Message {
+        let (chain, sender) = (links.epochs.current().committee.chain(), key(2).address());
         let body = Body {
             chain,
             sender,
-            nonce: Nonce::ZERO,
+            nonce: Nonce(nonce),
             expires: None,
             key: None,
             conditions: Conditions::NONE,
-            action,
+            action: Action::Transfer { to: sender, amount: Amount(1) },
         };
-        let batch = Batch::new(author, BatchKind::Ordinary, vec![body.sign(&key(2)).unwrap()]);
-        let (from, message) =
-            (Peer::Producer(author), Message::Batches(vec![HeldBatch::new(batch)]));
-        let checks = || links.verifier.claims(from, &message).unwrap().len();
+        let batch = Batch::new(AUTHOR, BatchKind::Ordinary, vec![body.sign(&key(2)).unwrap()]);
+        Message::Batches(vec![HeldBatch::new(batch)])
+    }
+
+    async fn take(links: &Links, message: &Message) {
+        let (from, bytes) = (Peer::Producer(AUTHOR), message.packet().bytes);
+        links.take(from, &bytes, FramePermit::detached()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_batch_that_was_checked_is_not_checked_again_before_the_replica_has_it() {
+        let links = links();
+        let message = batch(&links, 0);
+        let checks = || links.verifier.claims(Peer::Producer(AUTHOR), &message).unwrap().len();
         assert_eq!(checks(), 1);
-        links.take(from, &message.packet().bytes, FramePermit::detached()).await.unwrap();
+        take(&links, &message).await;
         assert_eq!(checks(), 0);
+    }
+
+    #[tokio::test]
+    async fn batches_that_are_queued_on_a_link_do_not_each_wait_for_a_group() {
+        let links = links();
+        let mut quick = 0;
+        // Those near the start of a slot never wait, so it counts only the others.
+        let may_wait = || spare_time(links.epochs.current().slots, now()).as_millis() >= 50;
+        for nonce in 0..40 {
+            let message = batch(&links, nonce);
+            while !may_wait() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            let began = Instant::now();
+            take(&links, &message).await;
+            quick += u32::from(began.elapsed().as_millis() < 40);
+        }
+        assert!(quick >= 20, "{quick} of 40");
     }
 }
