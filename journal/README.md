@@ -133,6 +133,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [consensus](consensus.md) | Why are there two quorums, and how are rounds paced? |
 | [vouching](vouching.md) | How does finality go on without waiting for the slowest producers to execute? |
 | [slow-checks-are-no-queue](slow-checks-are-no-queue.md) | Why did a slow voter make other nodes refuse senders? |
+| [a-busy-link-does-not-gather](a-busy-link-does-not-gather.md) | Why did it still do so after the first fix? |
 | [streaming](streaming.md) | How is a block run before it is proposed, and to the same root? |
 | [state-root](state-root.md) | Why is the state root in the votes, and not in the proposal? |
 | [clocks](clocks.md) | How do producers with wrong clocks keep one time? |

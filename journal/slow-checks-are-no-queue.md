@@ -1,5 +1,7 @@
 # A slow processor's delay is no queue
 
+**This fix was taken out again.** The delay was a queue after all, and [its cause is mended](a-busy-link-does-not-gather.md).
+
 ## The problem
 
 [Timed against 0.5.0](timed-against-0.5.0.md), `slow-voter` had a p99 of 18 to 29 s, where 0.5.0 had 3.1 to 3.8. The admitted waited under 4 s, and the rest were refused as full.
