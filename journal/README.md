@@ -226,6 +226,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [real-members](real-members.md) | How does the bench behave as members do, from several machines, and what does 0.5.0 then carry? |
 | [large-day-on-rules-6](large-day-on-rules-6.md) | Where does the large day stand with real members on 60 machines, and what gives way first? |
 | [large-day-with-streaming](large-day-with-streaming.md) | Where does the large day stand once blocks run ahead of their proposal, and do shorter slots help? |
+| [large-day-for-0.6.0](large-day-for-0.6.0.md) | Which machines carry the large day, and where do the runs on 60 machines stand at release 0.6.0? |
 | [staying-at-a-node](staying-at-a-node.md) | How does a late payment choose its node without jamming the laggards? |
 | [waiting-for-room](waiting-for-room.md) | How does an overloaded node keep the refused from taking the time that its blocks need? |
 | [timed-against-0.5.0](timed-against-0.5.0.md) | What do release builds gain and lose against 0.5.0 on one machine, when they run in turn? |

@@ -70,8 +70,8 @@ pub(super) struct Cues<'a> {
 }
 
 impl Cues<'_> {
-    /// Gives a cue that does nothing else.
-    pub(super) async fn give(&self, cue: Cue) -> anyhow::Result<()> {
+    /// Gives a cue before the load. It gives up on nodes that stay full.
+    async fn give(&self, cue: Cue) -> anyhow::Result<()> {
         let signed = cue.bare(self.operator, self.origin)?;
         self.client.send(&signed, Wait::FINAL, |_| ()).await?;
         Ok(())

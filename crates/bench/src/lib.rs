@@ -324,7 +324,7 @@ pub async fn run(
     let report = tokio::select! {
         report = play => report?,
         what = watch::stalled(&run) => script::cut_short(&run, what),
-        Ok(()) = tokio::signal::ctrl_c(), if devnet.is_none() => {
+        Ok(()) = script::interrupted_twice(&run), if devnet.is_none() => {
             script::cut_short(&run, "the run was interrupted".into())
         }
     };

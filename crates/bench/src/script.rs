@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures_util::future::{OptionFuture, join_all, try_join_all};
 use futures_util::{FutureExt, stream};
 use marrowgate_client::Client;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::book::Pays;
@@ -58,9 +59,10 @@ pub(super) async fn play(
     };
     let usages = (0..run.nodes.len()).map(|node| usage::measure(run.clone(), node));
     let reads = reads::read(run.clone(), scenario.load.reads);
-    let ((events, computations), (), _, nodes, folding_s) = tokio::try_join!(
+    let ((events, computations), (), (), _, nodes, folding_s) = tokio::try_join!(
         long_work,
         load(run, stage).map(Ok),
+        end_the_others(run),
         run.load_over.run_until_cancelled(reads).map(Ok),
         join_all(usages).map(Ok),
         payout::folding(run).map(Ok),
@@ -69,9 +71,7 @@ pub(super) async fn play(
 
     run.say("The load is over. Checking every balance and every node's root.".into());
     background::stop(run, &computations);
-    if !scenario.part.is_whole() {
-        end_the_others(run, client).await?;
-    }
+    wait_for_the_others(run, client).await;
     let lost_with_disk = closing::drain(run).await;
     let [counted, released] = run.record.lock().calls_run;
     let height = *run.entered.borrow();
@@ -111,16 +111,23 @@ fn cues<'a>(run: &'a Run, client: &'a Client) -> Cues<'a> {
     Cues { client, operator: &run.operator, origin: &run.population.origin }
 }
 
-/// Ends the other parts' load, and waits until the book has all that they sent.
-async fn end_the_others(run: &Run, client: &Client) -> anyhow::Result<()> {
+/// Ends the other parts' load with this one's, even if long work is left.
+async fn end_the_others(run: &Arc<Run>) -> anyhow::Result<()> {
+    if !run.scenario.part.is_whole() {
+        run.load_over.cancelled().await;
+        Operation::cue(run, Cue::End).end().await?;
+    }
+    Ok(())
+}
+
+/// Waits until the book has all that the other parts sent.
+async fn wait_for_the_others(run: &Run, client: &Client) {
     let (cues, patience) = (cues(run, client), run.scenario.patience);
-    cues.give(Cue::End).await?;
     let ends = async |part| match timeout(patience, cues.hear(Cue::Done(part))).await {
         Ok(height) => run.until_entered(height).await,
         Err(_) => run.violation(format!("part {part} has not ended within {patience:?}")),
     };
     join_all(run.scenario.part.others().map(ends)).await;
-    Ok(())
 }
 
 /// What a part other than the first does: its share of the load, timed by the first's `payout`.
@@ -161,14 +168,26 @@ pub(super) async fn play_along(
     run.say("The load is over. Part 1 checks every balance.".into());
     let lost_with_disk = closing::drain(run).await;
     let height = *run.entered.borrow();
-    cues.give(Cue::Done(scenario.part.number)).await?;
+    Operation::cue(run, Cue::Done(scenario.part.number)).end().await?;
     closing::check_nodes(run, height).await;
     let record = run.record.lock();
     let followers = FollowerFigures::new(&record, &run.roster, height);
     Ok(Report { followers, list, lost_with_disk, ..Report::new(run, &record) })
 }
 
-/// The report of a run that was interrupted, or whose chain has stood still for too long. No balance has been checked.
+/// Ends the load at the first Ctrl-C, so that what is due still ends and is checked. Returns at the second.
+pub(super) async fn interrupted_twice(run: &Run) -> std::io::Result<()> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    interrupts.recv().await;
+    if !run.load_over.is_cancelled() {
+        run.violation(format!("the load was interrupted after {} s", run.end_load() / 1_000));
+    }
+    run.say("Finishing what is due, and then the checks. Press Ctrl-C again to skip both.".into());
+    interrupts.recv().await;
+    Ok(())
+}
+
+/// The report of a run that was interrupted twice, or whose chain has stood still for too long. No balance has been checked.
 pub(super) fn cut_short(run: &Run, what: String) -> Report {
     let mut record = run.record.lock();
     let unfinished = record.in_flight.len();
@@ -182,7 +201,7 @@ async fn load(run: &Arc<Run>, stage: &Stage) {
     let load = &run.scenario.load;
     let end = async {
         if let Some(duration) = run.scenario.duration {
-            sleep_until(run.start + duration).await;
+            run.load_over.run_until_cancelled(sleep_until(run.start + duration)).await;
             run.end_load();
         }
     };

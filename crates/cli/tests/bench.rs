@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
-use marrowgate_devnet::{Devnet, Plan};
+use marrowgate_devnet::{Devnet, Node, Plan};
 use marrowgate_types::Params;
 use serde_json::Value;
 
@@ -300,4 +300,57 @@ fn three_parts_share_one_population_on_copied_homes_and_their_records_make_one_r
     std::fs::write(file, record.to_string()).unwrap();
     let forged = merge(&[1, 2, 3]);
     assert!(!forged.succeeded && forged.out.contains("that the parts sent"), "{}", forged.out);
+}
+
+/// Runs a load in three parts, of which the last only reads, and lets `meddle` act on the node and on
+/// the first part's process once it has begun. Gives the merged report.
+fn run_in_parts(duration: &str, meddle: impl FnOnce(&Node, u32)) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    let scenario = format!(
+        "seed = 1\nduration = '{duration}'\nnetwork = {{ producers = 1, block_time = '200ms' }}\n\
+         load = {{ rate = 100, accounts = 100, senders = 100, reads = 10, reading_parts = 1 }}"
+    );
+    std::fs::write(dir.join("day.toml"), scenario).unwrap();
+    Ran::success(&mut command(dir, "bench day.toml --prepare --dir net"));
+    let devnet = Devnet::open(PROGRAM.as_ref(), &dir.join("net"), None).unwrap();
+    let node = devnet.node(0);
+    node.start().unwrap();
+    let words = format!("bench day.toml --dir net --key net/key.json --api {}", node.api());
+    let mut parts = [1, 2, 3].map(|number| {
+        let mut part = command(dir, &format!("{words} --part {number}/3"));
+        part.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    let mut story = BufReader::new(parts[0].stderr.take().unwrap()).lines();
+    assert!(story.any(|line| line.unwrap().contains("load begins")));
+    sleep(Duration::from_secs(1));
+    meddle(node, parts[0].id());
+    // The first would wait for a part that has failed.
+    for (number, part) in [1, 2, 3].iter().zip(&mut parts).rev() {
+        part.wait().unwrap();
+        assert!(dir.join(format!("net/part-{number}.json")).try_exists().unwrap(), "part {number}");
+    }
+    let merge = "bench --json --merge net/part-1.json net/part-2.json net/part-3.json";
+    Ran::of(&mut command(dir, merge)).json()
+}
+
+#[test]
+fn an_interrupt_ends_the_load_of_every_part_and_the_balances_are_still_checked() {
+    let report = run_in_parts("1h", |_, first| {
+        let kill = std::process::Command::new("kill").args(["-INT", &first.to_string()]).status();
+        assert!(kill.unwrap().success());
+    });
+    assert_eq!((&report["violations"], &report["balances_checked"]), (&1.into(), &100.into()));
+    assert!(report["violation_examples"][0].as_str().unwrap().contains("interrupted"), "{report}");
+    assert!((50..3_000).contains(&report["transactions"].as_u64().unwrap()), "{report}");
+}
+
+#[test]
+fn a_part_announces_its_end_even_if_that_takes_longer_than_a_client_would_try() {
+    let report = run_in_parts("3s", |node, _| {
+        node.stop().unwrap();
+        sleep(Duration::from_secs(36));
+        node.start().unwrap();
+    });
+    assert_eq!((&report["violations"], &report["balances_checked"]), (&0.into(), &100.into()));
 }
