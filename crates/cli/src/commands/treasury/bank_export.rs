@@ -60,18 +60,8 @@ pub(super) struct Export {
     /// The code of its bank
     #[arg(long)]
     bic: Option<String>,
-    /// The cooperative's street and number. SEPA needs its address for an account outside the EEA
-    #[arg(long, requires_all = ["postcode", "town", "country"])]
-    street: Option<String>,
-    /// Its postcode
-    #[arg(long, requires = "street")]
-    postcode: Option<String>,
-    /// Its town
-    #[arg(long, requires = "street")]
-    town: Option<String>,
-    /// Its country, such as DE
-    #[arg(long, requires = "street", value_name = "CODE")]
-    country: Option<String>,
+    #[command(flatten)]
+    address: PostalAddress,
     /// You have checked each account that is new or has changed. --dry-run lists them, with the code
     #[arg(long, value_name = "CODE")]
     new_payees: Option<Code>,
@@ -113,6 +103,30 @@ pub(super) struct Export {
     worksheet: Option<String>,
 }
 
+/// The payer's, for a file of any kind of payments.
+#[derive(clap::Args)]
+pub(super) struct PostalAddress {
+    /// The cooperative's street and number. SEPA needs its address for an account outside the EEA
+    #[arg(long, requires_all = ["postcode", "town", "country"])]
+    street: Option<String>,
+    /// Its postcode
+    #[arg(long, requires = "street")]
+    postcode: Option<String>,
+    /// Its town
+    #[arg(long, requires = "street")]
+    town: Option<String>,
+    /// Its country, such as DE
+    #[arg(long, requires = "street", value_name = "CODE")]
+    country: Option<String>,
+}
+
+impl PostalAddress {
+    pub(super) fn parts(&self) -> Option<[&str; 4]> {
+        let parts = [&self.street, &self.postcode, &self.town, &self.country];
+        self.street.as_ref().map(|_| parts.map(|it| it.as_deref().unwrap_or_default()))
+    }
+}
+
 /// Stops unless a bank would take an order for this `day`.
 pub(super) fn require_near(day: &str) -> anyhow::Result<()> {
     let earliest = humantime::format_rfc3339(SystemTime::now() - MOST_BEHIND_UTC);
@@ -142,16 +156,11 @@ impl Export {
             .context("nothing was sent, because of --payer, --iban or --bic")
     }
 
-    fn address(&self) -> Option<[&str; 4]> {
-        let parts = [&self.street, &self.postcode, &self.town, &self.country];
-        self.street.as_ref().map(|_| parts.map(|it| it.as_deref().unwrap_or_default()))
-    }
-
     fn instruction(&self) -> anyhow::Result<Instruction> {
         Ok(Instruction {
             payer: self.payer()?.parts().map(String::from),
             day: self.date.clone(),
-            address: self.address().map(|it| it.map(String::from)),
+            address: self.address.parts().map(|it| it.map(String::from)),
         })
     }
 
@@ -309,7 +318,7 @@ impl Export {
             keeps_letters: false,
             day: self.date.as_deref(),
             payer,
-            address: self.address(),
+            address: self.address.parts(),
             payments,
             decimals,
         }

@@ -14,7 +14,7 @@ use marrowgate_treasury::{
     check_new_name,
 };
 
-use super::bank_export::{parse_day, require_near};
+use super::bank_export::{PostalAddress, parse_day, require_near};
 use super::books::Books;
 use super::desk::{Desk, SendArgs, under_way};
 use super::list::{self, MAX_OVERTAKEN, OVERTAKEN};
@@ -41,6 +41,7 @@ pub(super) struct Novelties {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Paying by bank")]
+#[command(mut_group("PostalAddress", |it| it.requires("bank")))]
 pub(super) struct BankArgs {
     /// Pay the members in this file by bank, and the rest in coins. It is CSV or .xlsx with the columns member,
     /// name, iban and optionally bic, or with --routing member, name, account, routing and type. It stays on this machine
@@ -88,18 +89,8 @@ pub(super) struct BankArgs {
     /// Write the older pain.001.001.03 [default: pain.001.001.09]
     #[arg(long, requires = "bank")]
     version_3: bool,
-    /// The cooperative's street and number. SEPA needs its address for an account outside the EEA
-    #[arg(long, requires_all = ["bank", "postcode", "town", "country"])]
-    street: Option<String>,
-    /// Its postcode
-    #[arg(long, requires = "street")]
-    postcode: Option<String>,
-    /// Its town
-    #[arg(long, requires = "street")]
-    town: Option<String>,
-    /// Its country, such as DE
-    #[arg(long, requires = "street", value_name = "CODE")]
-    country: Option<String>,
+    #[command(flatten)]
+    address: PostalAddress,
     /// The heading of the details' column of ids, if it is not "member"
     #[arg(long, value_name = "HEADING", requires = "bank")]
     bank_member_column: Option<String>,
@@ -209,8 +200,7 @@ impl BankArgs {
             let sender = self.origin.clone().unwrap_or_else(|| number.clone());
             return Ok((Format::Nacha { sender }, Account { name, number, bank }));
         }
-        let address = [&self.street, &self.postcode, &self.town, &self.country].map(text);
-        let address = self.street.is_some().then_some(address);
+        let address = self.address.parts().map(|it| it.map(String::from));
         let format = Format::Pain001 { is_third_version: self.version_3, address };
         let payer = format.account(&text(&self.payer), &text(&self.iban), &text(&self.bic));
         Ok((format, payer.context("nothing was sent, because of --payer, --iban or --bic")?))
