@@ -33,7 +33,7 @@ Two trials on 0.5.0 showed what a bulk payout must not inherit from cash-outs: a
 ## The model
 
 `crates/treasury/tests/model/bank.rs` tells stories of 60 steps with the real records, files and fund. Its bank parses the files, returns rows and rejects files. Details are edited and tampered with, ids are swapped, keys are lost, commands die and the chain is restored.
-It drives the library, and not the commands, which two tests on real nodes cover.
+It drives the library. [The model of people](people-with-intentions.md#a-bank-restores-and-an-upgrade) drives the commands.
 
 Of 25 stories, 2 fail without the refusal after a restore, 2 without the counts of new and changed accounts, 20 if returns are paid as ordinary lists, and 7 if nothing is put back.
 
@@ -56,8 +56,22 @@ One producer with the large profile and slots of 500 ms, and the command, shared
 
 Before that last step, looking up the ids took 2.9 s and reading the rows 5.8 s, under `strace`. The target for 400,000 was 15 s.
 
-Twelve million were not run, for want of disk: the record would take 1.7 GB a copy, and the files 3.9 GB. In proportion, the commands would take 3 minutes of processor time and 0.9 GB, against targets of 5 minutes and 2 GB.
-With the node's work on the same two cores it would be just over 5 minutes. About half of `bank files` is the node working out the rows again.
+### A board, and twelve million
+
+Those runs had a sole officer. With a board, the second officer checks the rows too, and the target was missed. Over half of that check, and of `bank files`, was the node working out the rows in its interpreter.
+So while the register is that of the record date, the command now works them out from the register's storage, and checks that they make the very order that the board approves. Otherwise the fund's views decide, as before.
+Names in Latin letters also skip two slow tests of their spelling, which took about a tenth of the command's time.
+
+These ran on two idle cores, with a release build of the node and development builds of the command. The details were in another order than the register, and most names had an accent.
+
+| Seconds | In coins | Proposing | Approving | `bank files` | More in all |
+| --- | --- | --- | --- | --- | --- |
+| 400,000, two of three officers, before | 2.4, 2.0, 2.0 | 7.0, 7.5, 7.5 | 7.0, 7.0, 7.5 | 5.1, 6.1, 6.2 | **16.6, 18.6, 19.2** |
+| After, in turn with those | 1.8, 1.8, 2.2 | 6.5, 6.5, 7.0 | 3.5, 4.0, 4.0 | 2.4, 2.4, 2.7 | 10.6, 11.1, 11.5 |
+| 12 million, a sole officer, after | 33.5 | 188.8 | | 67.3 | 223 |
+
+Proposing uses only the quicker test of names, so that gains 0.5 to 1 s by itself. The target for 12 million was 300 s and 2 GB, and the commands took 0.9 GB. The record has 1.7 GB, and the 108 files 3.9 GB.
+A script worked out each of their 10.8 million payments from the members' sheet, and found the same accounts and amounts. Their sum, 222,626,872.50, is what the books have.
 
 A dividend with withholding to 400,000 takes 3.37 million units in coins, and 1.48 million if the bank pays nine in ten.
 

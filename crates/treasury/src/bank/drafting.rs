@@ -188,6 +188,11 @@ async fn by_number(
     Ok(move |number| Some(all[all.binary_search_by_key(&Some(number), |it| it.0).ok()?].1))
 }
 
+/// Nothing can be proposed without an id, so this dividend has the present as its record date.
+fn of_today(amount: Amount, terms: Terms) -> Order {
+    Order { id: String::new(), kind: PaymentKind::dividend(terms), amount }
+}
+
 /// Hands over each member's part of a dividend, in a register that `is_named` as a record date or else must keep
 /// this `revision`.
 async fn each_share(
@@ -196,12 +201,11 @@ async fn each_share(
     (revision, is_named): (u64, bool),
     mut visit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
-    // Nothing can be proposed without an id, so this has the present as its record date.
-    let order = Order { id: String::new(), kind: PaymentKind::dividend(terms), amount };
+    let order = of_today(amount, terms);
     let mut from = if is_named {
         Some(None)
     } else {
-        each_stored(fund, &order, revision, &mut visit).await?.map(Some)
+        each_stored(fund, (amount, terms), revision, &mut visit).await?.map(Some)
     };
     while let Some(first) = from {
         let input = (&order, first, Some(MAX_PAGE));
@@ -220,15 +224,18 @@ async fn each_share(
 
 /// The same from the register's storage, which is much quicker than its views. It stops at the first member whose
 /// number is not stored, and gives their address.
-async fn each_stored(
+pub(super) async fn each_stored(
     fund: &impl Fund,
-    order: &Order,
+    (amount, terms): (Amount, Terms),
     revision: u64,
     mut visit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<Option<Address>> {
     let RecordDate { total_shares, revision: now, .. } =
-        fund.view::<Prospect>("prospect", order).await?.record;
-    let (terms, mut end) = (order.kind.terms().unwrap_or(Terms::PLAIN), Ok(None));
+        fund.view::<Prospect>("prospect", &of_today(amount, terms)).await?.record;
+    if now != revision {
+        return Err(Error::KeepsChanging.into());
+    }
+    let mut end = Ok(None);
     let add = |member: Member, number: Option<u64>| {
         if !matches!(end, Ok(None)) {
             return;
@@ -239,11 +246,11 @@ async fn each_stored(
             return end = Ok(Some(member.address));
         };
         let Portion { paid, withheld } =
-            terms.portion(share_of(order.amount, member.shares, total_shares));
+            terms.portion(share_of(amount, member.shares, total_shares));
         end = visit(Row { withheld, ..Row::plain(number, member, paid) }.into()).map(|()| None);
     };
     let read = fund.each_holder(add).await?;
-    if (now, read) == (revision, Some(revision)) { end } else { Err(Error::KeepsChanging.into()) }
+    if read == Some(revision) { end } else { Err(Error::KeepsChanging.into()) }
 }
 
 impl From<Row> for Entry {

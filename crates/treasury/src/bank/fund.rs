@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use marrowgate_types::Address;
+use marrowgate_types::{Address, Units};
 
 use super::{BankError, Result};
 use crate::list::{IDS_PER_VIEW, VIEWS_AT_ONCE};
@@ -22,6 +22,9 @@ pub trait Fund {
         &self,
         visit: impl FnMut(Member, Option<u64>),
     ) -> impl Future<Output = std::result::Result<Option<u64>, Error>>;
+
+    /// The units of a first run on its chain, by which lists are cut.
+    fn first_run(&self) -> impl Future<Output = std::result::Result<Units, Error>>;
 }
 
 impl Fund for Reader {
@@ -38,6 +41,10 @@ impl Fund for Reader {
         visit: impl FnMut(Member, Option<u64>),
     ) -> std::result::Result<Option<u64>, Error> {
         self.each_numbered_member(visit, |_, _| ()).await
+    }
+
+    async fn first_run(&self) -> std::result::Result<Units, Error> {
+        Ok(self.client().params().await?.first_run_units())
     }
 }
 

@@ -6,11 +6,12 @@
 use std::collections::HashMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use marrowgate_types::Amount;
+use marrowgate_types::{Address, Amount};
 
+use super::drafting::each_stored;
 use super::fund::each_bank_row;
-use super::{BankError, Entry, Fund, Record, Reference, Result};
-use crate::{Banked, Order, PaymentKind, Row};
+use super::{BankError, Entry, Fund, Payout, Record, Reference, Result};
+use crate::{Banked, Due, Error, Order, Page, PaymentKind, Row};
 
 /// So many rows are compared in turn, and so many such stretches at once.
 const STRETCH_ROWS: usize = 30_000;
@@ -22,6 +23,9 @@ pub async fn verify(fund: &impl Fund, order: &Order, record: &Record) -> Result<
     let PaymentKind::Banked(Banked { bank, is_put_back, .. }) = order.kind else {
         return Err(differs());
     };
+    if is_drafted_from_storage(fund, order, record).await? {
+        return Ok(());
+    }
     let (check, mut found) = (record.header().instruction.checker()?, (0, Amount::ZERO));
     let mut entries = record.bank_entries().map(|entry| {
         let (reference, account, entry) = entry?;
@@ -42,6 +46,27 @@ pub async fn verify(fund: &impl Fund, order: &Order, record: &Record) -> Result<
     };
     let adds_up = (record.seal(), found) == (bank.seal, (bank.rows, bank.total));
     (is_same && adds_up).then_some(()).ok_or_else(differs)
+}
+
+/// Whether the register still is that of a dividend's record date, and the record has just the rows that its storage
+/// gives, and these make just this order. That spares a node most of its work. If not, the fund's views decide.
+async fn is_drafted_from_storage(fund: &impl Fund, order: &Order, record: &Record) -> Result<bool> {
+    let Some(terms) = order.kind.terms() else { return Ok(false) };
+    let Page::<Row> { revision, .. } = fund.view("bank_rows", &(order, None::<Address>)).await?;
+    let (check, mut entries) = (record.header().instruction.checker()?, record.entries());
+    let mut payout =
+        Payout::new(&order.id, order.amount, Due::Shares(terms), revision, record.seal());
+    let compare = |stored: Entry| {
+        let mut entry = entries.next().ok_or(Error::RowsDoNotAddUp)??;
+        payout.add(entry.row());
+        entry.account.take().iter().try_for_each(|it| check(&entry.id, entry.paid, it))?;
+        (entry == stored).then_some(()).ok_or_else(|| Error::RowsDoNotAddUp.into())
+    };
+    let is_same =
+        matches!(each_stored(fund, (order.amount, terms), revision, compare).await, Ok(None));
+    Ok(is_same
+        && entries.next().is_none()
+        && payout.plan(fund.first_run().await?)?.order() == order)
 }
 
 async fn has_stretch(fund: &impl Fund, order: &Order, stretch: Vec<Entry>) -> Result<bool> {

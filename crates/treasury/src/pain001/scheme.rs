@@ -13,6 +13,8 @@ const SEPA_BEYOND_EEA: &str = "AD AL CH GB GI MC MD ME MK RS SM VA";
 const SEPA_WHOLE_DIGITS: usize = 9;
 const SWISS_WHOLE_DIGITS: usize = 10;
 const OTHER_WHOLE_DIGITS: usize = 11;
+/// The end of Unicode's blocks of Latin letters, none of which is normalized into another script.
+const LAST_LATIN: char = '\u{24f}';
 
 /// The most digits of whole coins that one payment may have.
 pub(super) fn most_whole_digits(is_sepa: bool, from: &BankAccount, to: &BankAccount) -> usize {
@@ -28,8 +30,10 @@ pub(super) fn most_whole_digits(is_sepa: bool, from: &BankAccount, to: &BankAcco
 /// language, so only their owner knows the spelling. A picture would become its description.
 pub(crate) fn can_spell(text: &str) -> bool {
     let is_by_letter = |c| matches!(c, '\0'..='\u{52f}' | '\u{1e00}'..='\u{214f}');
-    text.nfkc().all(is_by_letter)
-        && in_basic_letters(text, usize::MAX).contains(char::is_alphanumeric)
+    // Most names are told by the first test of each pair, which is many times quicker.
+    (text.chars().all(|c| c <= LAST_LATIN) || text.nfkc().all(is_by_letter))
+        && (text.contains(|c: char| c.is_ascii_alphanumeric())
+            || in_basic_letters(text, usize::MAX).contains(char::is_alphanumeric))
 }
 
 /// `text` in at `most` so many of the characters that SEPA, the Swiss banks and SWIFT all take.

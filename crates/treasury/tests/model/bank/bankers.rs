@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_treasury::bank::{Format, Fund, Instruction, Returned};
 use marrowgate_treasury::{Error, ListPlan, Listed, Member, Order, Payee};
-use marrowgate_types::{Amount, Params, encode};
+use marrowgate_types::{Amount, Params, Units, encode};
 use quick_xml::events::Event;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +41,10 @@ impl Fund for Chain {
             visit(member, number);
         }
         Ok(Some(self.summary().revision))
+    }
+
+    async fn first_run(&self) -> Result<Units, Error> {
+        Ok(Params::default().first_run_units())
     }
 }
 

@@ -160,6 +160,19 @@ fn a_record_that_moves_money_between_rows_or_has_been_edited_is_refused() {
 }
 
 #[test]
+fn an_order_that_gives_coins_to_another_member_than_its_record_is_refused() {
+    let members = [0, 1, 2].map(|it| member(&format!("m{it}"), key(it, 0), 1));
+    let [mut office, other] = [0, 1].map(|in_coins| Office::open(&members, |it| it != in_coins));
+    let record = office.dividend();
+    let honest = office.upload(&office.payout(&record), |_| ());
+    block_on(verify(&office.chain, &honest, &record)).unwrap();
+    let forged =
+        office.upload(&other.payout(&other.dividend()), |it| it.bank = honest.kind.bank().unwrap());
+    let refusal = block_on(verify(&office.chain, &forged, &record));
+    assert!(matches!(refusal, Err(BankError::OtherRows(_))));
+}
+
+#[test]
 fn no_record_is_made_of_what_a_bank_cannot_pay() {
     let mut office = Office::of_three();
     let refusal = |office: &Office, id, amount| {
