@@ -25,4 +25,28 @@ A story has 40 events, holds about 28 transactions, and lets about 57 copies arr
 - It demanded that `revoke` succeed. That command ends with an error while another officer's approval stands, though it voids its signer's.
 - **It missed four faults that reading found in the same hour** (F2710 to F2713). Two need a joiner with a leaver's id, one a thief, and one a damaged file. A model finds only what its events can say.
 
-It has since got thieves, undone corrections and votes, and with those it finds F2712 and F2731 in the earlier code. It lacks restores, halts, changes of the board, bank runs and pots.
+It has since got thieves, undone corrections and votes, and with those it finds F2712 and F2731 in the earlier code.
+
+## A bank, restores and an upgrade
+
+`treasury/dues_outlast_restores` gives the same people a bank, which parses the real pain.001 and NACHA files, pays each as often as it gets it, and returns rows and whole files.
+A payout's steps are separate events, so a backup, a restore or a change of details can come between any two. Half of the stories begin under 0.5.0, and a restore can undo their move to rules 6.
+
+After a restore the model forgets what touched only the chain, and the office follows the manual for the rest. The other choice was to repeat every intention. That cannot be done
+in order, since no dividend is paid until the lost payouts are put back. A lost payment's late copy is let through only if the office repeats that payment, because [anyone may send one again](../docs/internals/timelines.md).
+
+It found no wrong payment, and [one dead end](bugs/put-back-refused-after-ids-pass-on.md). Its other early failures were its own, such as naming a member by an id that two had had.
+To show its checks firing, a script stood in for the binary, and changed one command's work:
+
+| Planted | The model said |
+| --- | --- |
+| a dividend does not look at the notes of lost payouts | a payout that the bank may have paid can be paid again |
+| a file comes twice, under two names | members have more than their due |
+| a file is left out | members lack their due |
+| a payout's file, or a run's, has another IBAN | it pays what nobody meant; cash-outs have paid other accounts |
+| a file differs each time | a file has other bytes than it had |
+| the counts of changed accounts are not checked | a thief's account was not noticed |
+| a pot, or the totals, are misstated | each names the difference |
+| a run that is put back names no lost request | those are not its lost requests |
+
+It lacks halts and changes of the board. Its officers share one folder of records, and it takes no backup in the middle of a command.

@@ -5,6 +5,7 @@ import random
 import re
 import subprocess
 import tempfile
+import time
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,11 +37,13 @@ class Terminal:
     def __init__(self, net: Net, rng: random.Random) -> None:
         self.net, self.rng, self.holder = net, rng, Holder(net.port)
         self.late, self.transcript, self.counts = list[Copy](), list[str](), Counter[str]()
+        self.shared = Path(tempfile.mkdtemp(dir=WORK))
         self.change_machine()
 
     def change_machine(self) -> None:
-        """Later commands find none of the earlier ones' notes."""
-        self.environment = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=WORK)}
+        """Later commands find none of the earlier ones' notes, but for those in the shared folder."""
+        folders = {"XDG_STATE_HOME": tempfile.mkdtemp(dir=WORK), "MARROWGATE_RECORDS": str(self.shared)}
+        self.environment = os.environ | folders
 
     def start(self, key: Path, words: Words, api: str = "") -> subprocess.Popen[str]:
         command = self.net.command(*words, key=key, api=api, as_typed=True)
@@ -72,6 +75,13 @@ class Terminal:
         self.transcript.append("    dies, and its transaction is held")
         self.counts["held"] += 1
         return self.late[-1]
+
+    def interrupt(self, key: Path, *words: object) -> None:
+        """Kills a command that sends nothing, at about the time that it takes."""
+        child = self.start(key, words)
+        time.sleep(self.rng.random() / 10)
+        child.kill()
+        self.finish(child)
 
     def release(self, copy: Copy, *, waits: bool = True) -> None:
         self.holder.release(copy.request)

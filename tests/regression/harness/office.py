@@ -72,16 +72,16 @@ class Office:
             raise FaultError("a sound command was refused")
         return done.stdout
 
-    def do(self, key: Path, words: Words) -> None:
+    def do(self, key: Path, words: Words) -> str:
         """Runs a command, and again if it dies. Only an order that races its copy may need a third try."""
         if not self.is_calm and self.rng.random() < 0.5:
             is_race = self.terminal.stumble(key, *words)
             again = self.terminal.run(key, *words)
             if not again.returncode:
-                return
+                return again.stdout
             if not (is_race and "command again" in again.stderr):
                 raise FaultError("the rerun of a sound command was refused")
-        self.must(key, *words)
+        return self.must(key, *words)
 
     def decide(self, words: Words) -> None:
         for officer in self.rng.sample(self.officers, self.threshold):

@@ -22,7 +22,7 @@ class Key:
     """What a command needs besides, if the address is a member's account."""
 
 
-@dataclass
+@dataclass(eq=False)
 class Person:
     id: str
     key: Key

@@ -8,22 +8,30 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness.addresses import sheet, someone
-from harness.case import BINARY, WORK
+from harness.case import WORK
 from harness.mishaps import Words
+from harness.net import Net
 from harness.office import FaultError, Office
 from harness.people import COIN, Key, Person, Request
 
 
 @functools.cache
-def states_changes() -> bool:
-    """Release 0.5.0 has only `move` and sheets for the changes of an id or an address."""
-    return "readmit" in subprocess.getoutput(f"{BINARY} treasury --help")
+def has_readmit(binary: Path) -> bool:
+    return "readmit" in subprocess.getoutput(f"{binary} treasury --help")
 
 
 class Story(Office):
+    def __init__(self, net: Net, seed: int, *, has_board: bool, is_calm: bool) -> None:
+        super().__init__(net, seed, has_board=has_board, is_calm=is_calm)
+        self.has_misplaced_a_key, self.stolen, self.wrongly_retired = False, list[Key](), set[str]()
+        self.has_swapped_ids = False
+
+    def states_changes(self) -> bool:
+        """Release 0.5.0 has only `move` and sheets for the changes of an id or an address."""
+        return has_readmit(self.net.binary)
+
     def begin(self, modules: list[Path]) -> None:
-        self.modules, self.has_misplaced_a_key, self.stolen = modules, False, list[Key]()
-        self.wrongly_retired = set[str]()
+        self.modules = modules
         self.contract = self.set_up("contract", "deploy", modules[0], "--upgradable")["contract"]
 
     def member(self) -> Person:
@@ -35,10 +43,10 @@ class Story(Office):
 
     def importing(self, file: Path | None = None, leaving: int = 0) -> Words:
         words = self.words("import", file or sheet(self.truth.rows()), *self.totals(), "--yes")
-        return (*words, "--leaving", leaving) if leaving and states_changes() else words
+        return (*words, "--leaving", leaving) if leaving and self.states_changes() else words
 
     def moving(self, verb: str, person: Person, address: str) -> Words:
-        return self.words(verb if states_changes() else "move", person.id, address)
+        return self.words(verb if self.states_changes() else "move", person.id, address)
 
     def put_right(self, person: Person) -> None:
         """Only of a key that it has once called lost may the office be asked whether it is."""
@@ -110,17 +118,21 @@ class Story(Office):
     def change_an_id(self) -> None:
         person = self.member()
         old, person.id = person.id, str(2000 + next(self.serials))
-        self.decide(self.words("rename", old, person.id) if states_changes() else self.importing())
+        self.decide(self.words("rename", old, person.id) if self.states_changes() else self.importing())
 
     def buy_shares(self) -> None:
         self.member().shares += 1
         self.decide(self.importing())
 
+    def leaver(self, person: Person) -> str:
+        """An id that two members have had does not say who is meant."""
+        return person.key.address if self.has_swapped_ids else person.id
+
     def leave_or_return(self) -> None:
         person = next((it for it in self.truth.people if not it.is_member), None) or self.member()
         person.is_member = not person.is_member
-        if person.is_member and states_changes():
-            self.decide(self.words("readmit", person.id, "--shares", person.shares))
+        if person.is_member and self.states_changes():
+            self.decide(self.words("readmit", self.leaver(person), "--shares", person.shares))
         else:
             self.decide(self.importing(leaving=int(not person.is_member)))
 
@@ -208,7 +220,7 @@ class Story(Office):
         for it in one, two:
             self.must(it.key.file, *self.words("ballot vote", *name, "yes", *it.key.options))
         against = self.words("ballot vote", *name, "no")
-        if not self.is_calm and states_changes():
+        if not self.is_calm and self.states_changes():
             for person in two, absent:
                 stranger = self.new_key()
                 self.decide(self.moving("correct", person, stranger.address))
@@ -250,14 +262,23 @@ class Story(Office):
         if not self.is_calm:
             events += (self.regret_a_withdrawal, self.regret_an_allowance, self.regret_an_address)
             events += (self.regret_an_upgrade, self.regret_a_replacement, self.slip_in_a_sheet)
-            events += [self.give_a_key_to_the_wrong_member, self.bring_back_a_stolen_key] * states_changes()
+            events += [
+                self.give_a_key_to_the_wrong_member,
+                self.bring_back_a_stolen_key,
+            ] * self.states_changes()
         for _ in range(rounds):
             for event in self.rng.sample(events, len(events)):
-                self.terminal.transcript.append(f"# {event.__name__}")
-                event()
-                if self.rng.random() < 0.3 and self.terminal.late:
-                    self.terminal.release(self.terminal.rng.choice(self.terminal.late))
-                self.check()
+                self.live(event)
+        self.end()
+
+    def live(self, event: Callable[[], None]) -> None:
+        self.terminal.transcript.append(f"# {event.__name__}")
+        event()
+        if self.rng.random() < 0.3 and self.terminal.late:
+            self.terminal.release(self.terminal.rng.choice(self.terminal.late))
+        self.check()
+
+    def end(self) -> None:
         while self.truth.requests:
             self.refund()
         for copy in self.terminal.late:

@@ -86,7 +86,8 @@ pub enum BankError {
     NotLost(String),
     #[error(
         "the register lacks members of the record, or has them under other ids: {}. Make the changes again that \
-         the restore has lost. If every id then means the same person as it did, and this persists, add --by-ids",
+         the restore has lost. If such an id has since passed to another member, `rename` them back until this is \
+         done. If every id then means the same person as it did, and this persists, add --by-ids",
         some(.0)
     )]
     Strangers(Vec<String>),
