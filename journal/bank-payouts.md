@@ -69,9 +69,11 @@ These ran on two idle cores, with a release build of the node and development bu
 | 400,000, two of three officers, before | 2.4, 2.0, 2.0 | 7.0, 7.5, 7.5 | 7.0, 7.0, 7.5 | 5.1, 6.1, 6.2 | **16.6, 18.6, 19.2** |
 | After, in turn with those | 1.8, 1.8, 2.2 | 6.5, 6.5, 7.0 | 3.5, 4.0, 4.0 | 2.4, 2.4, 2.7 | 10.6, 11.1, 11.5 |
 | 12 million, a sole officer, after | 33.5 | 188.8 | | 67.3 | 223 |
+| Its files again, once the register has changed | | | | 137.1 | 292 |
 
 Proposing uses only the quicker test of names, so that gains 0.5 to 1 s by itself. The target for 12 million was 300 s and 2 GB, and the commands took 0.9 GB. The record has 1.7 GB, and the 108 files 3.9 GB.
 A script worked out each of their 10.8 million payments from the members' sheet, and found the same accounts and amounts. Their sum, 222,626,872.50, is what the books have.
+Twelve million were not run with a board. In proportion its second officer would add 100 s, which would just miss.
 
 A dividend with withholding to 400,000 takes 3.37 million units in coins, and 1.48 million if the bank pays nine in ten.
 
