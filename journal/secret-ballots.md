@@ -78,3 +78,18 @@ In Chromium slowed six times, the largest vote, for up to 39 of 40, took 0.32 an
 Finding a total just under 2^40 took 3.3 s, and under 2^48 it took 154 s and 210 MB.
 
 400 random elections with changed votes, new keys, corrections, lost disks and random cuts gave the results of the same votes in the clear. The tests run 24 of them.
+
+## Measured again, by a model that wrote none of it
+
+An election of 400,000 followed the manual's commands on four producers, with a development build. One producer was lost for good during the voting, another was killed at the tally's fourth step and restarted, and two of five trustees stayed away.
+The tally took 45 s, with each producer on 2 quiet cores. With every node stopped, `verify` took 43 s on 4 quiet cores for 482 MB, and gave the true totals. The voting itself shared its cores at a load of over 200, and ran at 665 a second.
+
+The rates are from `scenarios/secret-election`, with a release build and one producer on 2 quiet cores. Other work shared the disk.
+
+| Ballot | Voters | Transfers beside each vote | Votes a second | Required |
+| --- | --- | --- | --- | --- |
+| Yes or no | 40,000 | 2 | **912** | 1,000 |
+| Yes or no | 70,000 | 2 | 1,204 | 1,000 |
+| 3 of 40 | 6,000 | 10 | 124 | 120 |
+
+The first run missed, and why was not found. The node used only 0.6 cores in each, so the processor is not the limit. Chromium slowed six times made the largest vote in 0.36, 0.40 and 0.47 s.
