@@ -14,9 +14,10 @@ from .devnet import FOLLOWERS, Devnet, found
 from .faults import DISASTERS, EXTRA_KINDS, ISOLATED_KINDS, KINDS, Faults
 from .machines import isolate
 from .model import Model
-from .record import Down, Fault, Mishap, Record, Writer
+from .record import Counted, Down, Fault, Mishap, Record, Writer
 from .recorder import Nodes, Plan, Upgrade, leave_to_others, record, say
 from .restoration import FOLDER, Restoration
+from .watchers import COUNTERS
 from .workload import KEYS, Load
 
 RECORD = "record.jsonl.gz"
@@ -75,6 +76,7 @@ SHOULD_REACH = (
     "entries of histories",
     "events",
     "statuses held until final",
+    "payments that were final in one request",
     "blocks read in brief",
     "entries of storage listed",
     "refusals as busy",
@@ -95,6 +97,8 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--waiting", type=int, default=3000, help="calls sent to wait behind one lock")
     run.add_argument("--voters", type=int, default=150, help="members of each small treasury")
     run.add_argument("--mistakes", action="store_true", help="staff and boards also try what they may not do")
+    run.add_argument("--heavy", action="store_true", help="make blocks heavy enough to be run in parts")
+    run.add_argument("--clients", type=Path, metavar="INDEX_JS", help="pay by the project's own clients too")
 
     parser = argparse.ArgumentParser(prog="python3 -m promisecheck")
     commands = parser.add_subparsers(dest="command", required=True)
@@ -148,7 +152,8 @@ def run(args: argparse.Namespace) -> None:
     if args.command == "devnet" and args.isolated:
         isolate()
     args.out.mkdir(parents=True)
-    load = Load(args.rate, args.members, args.probes, args.waiting, args.voters, args.mistakes)
+    amounts = (args.rate, args.members, args.probes, args.waiting, args.voters)
+    load = Load(*amounts, args.mistakes, args.heavy, args.clients.resolve() if args.clients else None)
     program = args.marrowgate.resolve()
     rolled = args.roll_from.resolve() if args.command == "devnet" and args.roll_from else None
 
@@ -191,6 +196,8 @@ def report(folder: Path, must_reach: tuple[str, ...], should_reach: tuple[str, .
     recorded = Record.read(folder / RECORD)
     model = Model(recorded)
     found = violations(model)
+    for counted in recorded.all(Counted):
+        model.reached[counted.what] += counted.more
     for name, evidence in found.items():
         say(f"BROKEN {name}: {len(evidence)} times" if evidence else f"held   {name}")
         for line in evidence[:SHOWN]:
@@ -223,7 +230,8 @@ def main() -> int:
     args = arguments()
     if args.command != "check":
         run(args)
-    held = report(args.out, MUST_REACH, SHOULD_REACH)
+    is_heavy = args.command != "check" and args.heavy
+    held = report(args.out, MUST_REACH + (COUNTERS["streamed_blocks"],) * is_heavy, SHOULD_REACH)
     if (args.out / FOLDER).exists():
         say("the chain that was restored from the continuous backup:")
         held &= report(args.out / FOLDER, ("calls that outlasted a restore", "dividends", "proofs"), ())

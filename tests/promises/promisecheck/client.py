@@ -92,12 +92,15 @@ class Client:
             self.add(rec.Trouble(node, f"{path} gave {answer[0]} {answer[1][:300]!r}"))
         return answer[1] if answer and answer[0] == 200 else None
 
-    async def submit(self, node: int, batch: Sequence[rec.Signed]) -> list[api.Verdict]:
+    async def submit(self, node: int, batch: Sequence[rec.Signed], query: str = "") -> list[api.Verdict]:
         asked, body = now(), [signed.transaction for signed in batch]
-        path, answer, reply = "/v1/transactions", None, None
+        path, answer, reply = f"/v1/transactions{query}", None, None
         try:
             answer = await self.exchange(node, path, body)
-            reply = self.decode(node, path, api.Submitted, answer)
+            if answer and answer[1].startswith(b"["):
+                reply = self.held_verdicts(node, asked, answer[1])
+            else:
+                reply = self.decode(node, path, api.Submitted, answer)
         finally:
             if not reply:
                 refused = answer is not None and answer[0] in (429, 503) and b'"in_doubt"' not in answer[1]
@@ -109,6 +112,20 @@ class Client:
         if [verdict.id for verdict in reply.transactions] != [signed.id for signed in batch]:
             self.add(rec.Trouble(node, "the verdicts do not name the ids that the docs define"))
         return reply.transactions
+
+    def held_verdicts(self, node: int, asked: float, data: bytes) -> api.Submitted:
+        """With `until`, a node gives a status for what it has accepted. That is recorded as a lookup too."""
+        verdicts = []
+        for item in msgspec.json.decode(data):
+            if "verdict" in item:
+                verdicts.append(msgspec.convert(item, api.Verdict))
+                continue
+            info = msgspec.convert(item, api.TransactionInfo)
+            self.highest = max(self.highest, info.height)
+            self.add(rec.Lookup(node, asked, now(), info.id, info))
+            self.add(rec.Counted(node, "payments that were final in one request", int(info.final)))
+            verdicts.append(api.Verdict(info.id, "accepted"))
+        return api.Submitted(verdicts)
 
     async def status(self, node: int) -> api.Status | None:
         asked = now()

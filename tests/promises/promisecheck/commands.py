@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import sys
 from asyncio.subprocess import PIPE
 from collections.abc import Iterable
@@ -11,6 +12,7 @@ from . import api
 from .client import now
 from .record import Exported, Member, Treasury
 from .sender import PATIENCE_S, Sender, Stalled
+from .wire import Signer
 
 
 def totals(shares: Iterable[int]) -> tuple[str, ...]:
@@ -28,14 +30,15 @@ class Commands:
 
     async def run(
         self,
-        node: int,
+        node: int | str,
         *words: str | Path,
         key: Path | None = None,
         kill_after: float = PATIENCE_S,
         group: str = "treasury",
     ) -> str | None:
-        """The command's output, or None if it failed or was killed."""
-        target = ("--api", self.client.urls[node], "--key", key or self.key)
+        """The command's output, or None if it failed or was killed. `node` may be a list of URLs."""
+        urls = node if isinstance(node, str) else self.client.urls[node]
+        target = ("--api", urls, "--key", key or self.key)
         command = await asyncio.create_subprocess_exec(
             self.program, group, *words, *target, stdout=PIPE, stderr=PIPE
         )
@@ -54,6 +57,13 @@ class Commands:
                 log.write(f"node {node}: {group} {' '.join(map(str, words))}\n".encode() + errors)
             return None
         return output.decode()
+
+    def new_key(self, name: str, chain: str) -> tuple[Signer, Path]:
+        seed, path = os.urandom(32), self.folder / f"{name}.json"
+        key = Signer(seed, chain)
+        path.touch(mode=0o600)
+        path.write_text(json.dumps({"address": key.address, "seed": seed.hex()}))
+        return key, path
 
     def sheet(self, name: str, members: Iterable[Member]) -> Path:
         path = self.folder / f"{name}.csv"

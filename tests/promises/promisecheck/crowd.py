@@ -26,8 +26,11 @@ async def await_relief(workload: Workload) -> None:
     async def try_at(node: int) -> None:
         signed = workload.keys[node].sign(workload.transfer())
         left: list[Signed] = [signed]
-        while signed.id not in sender.ended and now() < since + RELIEF_S:
+        while now() < since + RELIEF_S:
             left = left and await sender.send_to(node, left)
+            # The recorder's own reading of blocks may be minutes behind by now.
+            if (info := await sender.client.lookup(node, signed.id)) and info.final:
+                break
             await asyncio.sleep(0.2)
         sender.client.add(Relieved(node, now() - since))
 

@@ -1,7 +1,6 @@
 """Questions to which a node that has slept, or never saw a transaction, is tempted to give a wrong answer."""
 
 import asyncio
-import json
 import os
 import time
 
@@ -56,10 +55,7 @@ class Latecomers:
         The command signs for itself, so this key and its transfer stay out of the model.
         """
         sender, commands, rng = self.sender, self.workload.commands, self.sender.rng
-        seed, payee, path = os.urandom(32), address(os.urandom(32)), commands.folder / "canceller.json"
-        key = Signer(seed, self.chain)
-        path.touch(mode=0o600)
-        path.write_text(json.dumps({"address": key.address, "seed": seed.hex()}))
+        (key, path), payee = commands.new_key("canceller", self.chain), address(os.urandom(32))
         await sender.settle([self.workload.funder.sign(api.Transfer(key.address, str(FUNDS)))])
         holder, node = rng.sample(self.client.nodes, 2)
 
@@ -73,12 +69,6 @@ class Latecomers:
         self.claims.append((node, output is not None, payee))
 
     async def look_back(self) -> None:
-        body, since = {"addresses": [payee for _, _, payee in self.claims]}, self.sender.height
-
-        async def ask(node: int) -> api.Balances | None:
-            reply = await self.client.request(node, "/v1/balances", api.Balances, body)
-            return reply if reply and reply.height > since else None
-
-        balances = (await self.sender.from_any(ask)).balances
+        balances = await self.sender.later_balances([payee for _, _, payee in self.claims])
         for (node, claimed, _), balance in zip(self.claims, balances, strict=True):
-            self.client.add(Cancelled(node, claimed, balance != "0"))
+            self.client.add(Cancelled(node, claimed, balance != 0))

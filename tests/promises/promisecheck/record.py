@@ -238,6 +238,25 @@ class Cancelled(Struct, tag=True):
     paid: bool
 
 
+class Paid(Struct, tag=True):
+    """What one of the project's clients said of a payment to a new address, and what that has at the end."""
+
+    client: str
+    payee: str
+    said: str
+    took_s: float
+    amount: int
+    balance: int
+
+
+class Counted(Struct, tag=True):
+    """So many more of a case that the run should reach, and that no check needs."""
+
+    node: int
+    what: str
+    more: int
+
+
 class Unserved(Struct, tag=True):
     """The final blocks that a node did not give, long after the faults had ended."""
 
@@ -423,8 +442,8 @@ Reply = (
 )
 Yearly = Deposited | Declared | Listed | CashedOut | GivenBack | Printed | Owned
 Clerical = Imported | Shared | Planned | Earned | Yearly | Elected
-Staged = Fault | Rewound | Orphaned | Cancelled | Changed | Restored | Relieved
-Report = Trouble | Unserved | Mishap | Finished
+Staged = Fault | Rewound | Orphaned | Cancelled | Paid | Changed | Restored | Relieved
+Report = Trouble | Counted | Unserved | Mishap | Finished
 Entry = Setup | Signed | Offered | Archived | Dissent | Exported | Staged | Report | Clerical | Reply
 E = TypeVar("E", bound=Entry)
 

@@ -21,6 +21,7 @@ from .client import Client, now
 from .commands import Commands
 from .latecomers import Latecomers
 from .orphans import Orphans
+from .payers import Payers
 from .reader import Reader
 from .record import Fault, Finished, Mishap, Setup, Writer
 from .sender import PATIENCE_S, Sender
@@ -127,12 +128,17 @@ async def load(plan: Plan, reader: Reader, writer: Writer, disturb: Disturb) -> 
         reads: list[Activity] = [reader.export, watchers.follow]
         reads += [partial(reader.read, node) for node in client.nodes]
         reads += [partial(client.stream, node) for node in client.nodes]
+        reads += [partial(watchers.count, node) for node in client.nodes]
         readers = [tasks.create_task(persist(writer, read)) for read in reads]
         latecomers = Latecomers(workload)
         activities: list[Activity] = [*workload.activities(tasks), partial(latecomers.come, tasks)]
-        activities.append(watchers.hold)
+        activities += [watchers.hold, partial(watchers.pay, tasks)]
         senders = [tasks.create_task(persist(writer, activity)) for activity in activities]
         told = [*workload.stories(), latecomers.cancel]
+        payers = Payers(workload, plan.load.web_client) if plan.load.web_client else None
+        if payers:
+            await payers.set_up()
+            told += [payers.by_command, partial(payers.by_script, over)]
         stories = [tasks.create_task(attempt(writer, partial(retell, story))) for story in told]
 
         say(f"the load has begun, for {plan.duration:.0f} s")
@@ -148,6 +154,8 @@ async def load(plan: Plan, reader: Reader, writer: Writer, disturb: Disturb) -> 
             task.cancel()
         await drain(sender)
         await attempt(writer, latecomers.look_back)
+        if payers:
+            await attempt(writer, payers.look_back)
         for task in readers:
             task.cancel()
         await attempt(writer, watchers.read_to_the_end)

@@ -55,6 +55,8 @@ class Restoration:
         await asyncio.to_thread(machines.cut_power, self.place)
         await asyncio.to_thread(shutil.copytree, self.place, self.survivor)
         net.start([net.seed])
+        # Higher tips may keep it running for minutes, and the last fault needs its contract.
+        await sender.send([workload.cancel(calls[0])])
 
     async def restore(self, sender: Sender) -> int:
         """Restores some of the producers, and restarts the chain. Returns the last block."""

@@ -6,6 +6,7 @@ A transaction that a lasting disk has acknowledged is never sent again to rescue
 import asyncio
 import random
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from . import abi, api
@@ -15,6 +16,7 @@ from .wire import Signer
 
 T = TypeVar("T")
 BATCH = 500
+BLOCKS_AT_ONCE = 8
 PATIENCE_S = 180
 
 
@@ -47,7 +49,9 @@ class Sender:
         self.height = self.client.highest = height
 
     def node(self) -> int:
-        return self.rng.choice(sorted(self.client.answering) or self.client.nodes)
+        """Before the load, nothing else asks a node again, and `send` needs one whose disk will last."""
+        answering = self.client.answering
+        return self.rng.choice(sorted(answering) if answering.difference(self.doomed) else self.client.nodes)
 
     async def from_any(self, ask: Callable[[int], Awaitable[T | None]]) -> T:
         deadline = now() + PATIENCE_S
@@ -66,6 +70,18 @@ class Sender:
             return reply if reply and reply.height >= since else None
 
         return abi.decode_output(treasury.interfaces[contract], "basis", (await self.from_any(ask)).output)
+
+    async def later_balances(self, addresses: list[str]) -> list[int]:
+        """Final balances after all that has ended so far. They stay out of the record."""
+        since, found = self.height, []
+
+        async def ask(some: list[str], node: int) -> api.Balances | None:
+            reply = await self.client.request(node, "/v1/balances", api.Balances, {"addresses": some})
+            return reply if reply and reply.height > since else None
+
+        for start in range(0, len(addresses), BATCH):
+            found += (await self.from_any(partial(ask, addresses[start : start + BATCH]))).balances
+        return [int(balance) for balance in found]
 
     async def order(self, signer: Signer, action: api.Guard | api.Upgrade) -> Signed:
         """Signs an order. From rules 6 on it names a final state that has all that has ended so far."""
@@ -93,11 +109,11 @@ class Sender:
                 self.ids.append(signed.id)
                 self.client.add(signed)
 
-    async def send_to(self, node: int, batch: Sequence[Signed]) -> list[Signed]:
+    async def send_to(self, node: int, batch: Sequence[Signed], query: str = "") -> list[Signed]:
         """Returns those that are worth sending again."""
         self.note(batch)
         settled = set()
-        for verdict in await self.client.submit(node, batch):
+        for verdict in await self.client.submit(node, batch, query):
             if verdict.verdict in ("refused", "unknown"):
                 # The sender's first money may still be on its way.
                 if verdict.code not in ("busy", "not_ready", "in_doubt", "cannot_pay"):
@@ -131,28 +147,34 @@ class Sender:
     async def archive(self) -> None:
         """Records every final block after `height`, each from whichever node serves it."""
         while True:
-            if not (archived := await self.client.block(self.node(), self.height + 1)):
-                await asyncio.sleep(0.04)
-                continue
-            self.count_others(archived)
-            block = archived.block
-            block.transactions = [id for id in block.transactions if id in self.signed]
-            block.parked = [id for id in block.parked if id in self.signed]
-            archived.outcomes = [outcome for outcome in archived.outcomes if outcome.id in self.signed]
-            archived.repeats = [id for id in archived.repeats if id in self.signed]
-            self.client.add(archived)
-            for outcome in archived.outcomes:
-                self.held.add(outcome.id)
-                if outcome.status in api.ENDED:
-                    self.ended.add(outcome.id)
-                    self.owed.discard(outcome.id)
-                else:
-                    self.owed.add(outcome.id)
-            losers = set(archived.repeats) - self.held
-            self.held |= losers
-            self.ended |= losers
-            self.owed -= losers
-            self.height, self.time_ms = block.height, block.time
+            count = min(max((self.client.highest - self.height) // 2, 1), BLOCKS_AT_ONCE)
+            heights = range(self.height + 1, self.height + 1 + count)
+            for archived in await asyncio.gather(*(self.client.block(self.node(), it) for it in heights)):
+                if not archived:
+                    await asyncio.sleep(0.04)
+                    break
+                self.take(archived)
+
+    def take(self, archived: Archived) -> None:
+        self.count_others(archived)
+        block = archived.block
+        block.transactions = [id for id in block.transactions if id in self.signed]
+        block.parked = [id for id in block.parked if id in self.signed]
+        archived.outcomes = [outcome for outcome in archived.outcomes if outcome.id in self.signed]
+        archived.repeats = [id for id in archived.repeats if id in self.signed]
+        self.client.add(archived)
+        for outcome in archived.outcomes:
+            self.held.add(outcome.id)
+            if outcome.status in api.ENDED:
+                self.ended.add(outcome.id)
+                self.owed.discard(outcome.id)
+            else:
+                self.owed.add(outcome.id)
+        losers = set(archived.repeats) - self.held
+        self.held |= losers
+        self.ended |= losers
+        self.owed -= losers
+        self.height, self.time_ms = block.height, block.time
 
     def count_others(self, archived: Archived) -> None:
         for outcome in (outcome for outcome in archived.outcomes if outcome.id not in self.signed):

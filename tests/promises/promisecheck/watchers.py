@@ -1,14 +1,20 @@
-"""Clients that follow a history or a contract's events from node to node, and one that waits for a status."""
+"""Clients that follow a history or a contract's events from node to node, wait for a status, or count."""
 
 import asyncio
+import re
 
 from . import api
 from .client import now
-from .record import EventsRead, Held, HistoryRead
+from .record import Counted, EventsRead, Held, HistoryRead
 from .workload import Workload
 
 HOLD_MS = 5000
 LAST_PAGES_S = 90
+COUNTERS = {
+    "streamed_blocks": "blocks that a node ran in parts",
+    "rerun_blocks": "blocks whose parts a node ran in vain",
+    "state_syncs": "state syncs",
+}
 
 
 class Watchers:
@@ -61,3 +67,25 @@ class Watchers:
             if info and node in self.spared:
                 self.client.add(Held(node, asked, now(), signed.id, info.final))
             await asyncio.sleep(0.2)
+
+    async def pay(self, tasks: asyncio.TaskGroup) -> None:
+        """Pays in one request, once. What a node refuses for being behind must then reach no block."""
+        sender, workload = self.sender, self.workload
+        while True:
+            batch = [self.rng.choice(workload.keys).sign(workload.transfer()) for _ in range(2)]
+            query = "?until=final" + self.rng.choice(("", "&if_behind=refuse", "&if_behind=wait"))
+            tasks.create_task(sender.send_to(sender.node(), batch, query))
+            await asyncio.sleep(0.2)
+
+    async def count(self, node: int) -> None:
+        """Notes what only a node's metrics show. They begin again at each start, so some is missed."""
+        last = dict.fromkeys(COUNTERS, 0)
+        while True:
+            text = (await self.client.binary(node, "/metrics") or b"").decode()
+            for name, what in COUNTERS.items():
+                if found := re.search(rf"(?m)^marrowgate_{name}_total (\d+)", text):
+                    total = int(found[1])
+                    if more := total - last[name] * (total >= last[name]):
+                        self.client.add(Counted(node, what, more))
+                    last[name] = total
+            await asyncio.sleep(2)

@@ -34,6 +34,8 @@ POOR_FUNDS = 10**6
 # A round costs about a thirtieth of a unit. The hog keeps all spare units for over 20 blocks.
 SHORT, LONG, HOG = 1, (6_000, 7_500, 20_000, 90_000), 9_000_000
 TICK_S = 0.05
+# A leader names parts once it has 65,536 units, and four bytes weigh one.
+BALLAST_CALLS, BALLAST_BYTES, BALLAST_GAP_S = 9, 30_000, 0.7
 # In unit prices. All exceed what the commands offer by default, so nobody else's payout starves them.
 HOG_TIP, DIVIDEND_TIP, LEADING_TIP = 20, 30, 40
 
@@ -47,6 +49,10 @@ class Load:
     voters: int
     mistakes: bool
     """Whether staff and boards also try what they may not do."""
+    heavy: bool
+    """Whether some blocks are made heavy enough to be run in parts."""
+    web_client: Path | None
+    """The compiled TypeScript client, if the project's own clients pay too."""
 
 
 class Workload:
@@ -54,6 +60,8 @@ class Workload:
     has_old_commands = False
     orphanage: str
     """A probe that is locked only while a node is being lost."""
+    hold: str
+    """A probe that takes only the ballast."""
 
     def __init__(self, commands: Commands, info: api.GenesisInfo, load: Load) -> None:
         self.commands, self.sender, self.load, self.rng = commands, commands.sender, load, commands.sender.rng
@@ -97,14 +105,14 @@ class Workload:
 
     async def set_up_probes(self) -> None:
         sender, code = self.sender, probe_code()
-        deployments = [self.funder.sign(api.Deploy(code, [])) for _ in range(self.load.probes + 2)]
+        deployments = [self.funder.sign(api.Deploy(code, [])) for _ in range(self.load.probes + 3)]
         await sender.settle(deployments)
         self.probes = [await self.deployed(signed.id) for signed in deployments]
         funded = [*self.accounts[1:], *self.probes, self.treasury.fund]
         await sender.settle([self.funder.sign(api.Transfer(to, str(FUNDS))) for to in funded])
         # The first call of a probe reads nothing, and so costs less than every later one.
         await sender.settle([self.funder.sign(self.work(probe, SHORT, False, 200)) for probe in self.probes])
-        self.orphanage = self.probes.pop()
+        self.orphanage, self.hold = self.probes.pop(), self.probes.pop()
         for rounds in (SHORT, *LONG, HOG):
             for fails in (False, True):
                 cost = await self.simulate(self.work(self.probes[0], rounds, fails, UNLIMITED))
@@ -170,6 +178,11 @@ class Workload:
         self.calls.append(signed.id)
         return signed
 
+    def large(self, probe: str, padding_bytes: int) -> api.Call:
+        """It fails, and uses all its units, since a probe cannot read so long an input."""
+        call = self.work(probe, SHORT, True, self.costs[SHORT, True])
+        return replace(call, input=call.input + "00" * padding_bytes)
+
     def order(self, order: Json, basis: Json, max_units: int, tip: int = 0) -> api.Call:
         fund = self.treasury.fund
         data = abi.encode_input(
@@ -190,7 +203,8 @@ class Workload:
     def activities(self, tasks: asyncio.TaskGroup) -> list[Activity]:
         """Each goes on until it is cancelled."""
         long_calls = [partial(self.long_calls, probe) for probe in self.probes[1:]]
-        return [partial(self.transfers, tasks), self.oddities, self.payouts, self.lines, *long_calls]
+        usual: list[Activity] = [partial(self.transfers, tasks), self.oddities, self.payouts, self.lines]
+        return [*usual, *long_calls, *[partial(self.ballast, tasks)] * self.load.heavy]
 
     def stories(self) -> list[Activity]:
         """Each ends by itself, and can then be told again."""
@@ -226,6 +240,14 @@ class Workload:
                 tasks.create_task(sender.send_to(sender.node(), batch))
             await asyncio.sleep(TICK_S)
 
+    async def ballast(self, tasks: asyncio.TaskGroup) -> None:
+        """A few large calls make a block heavy, and the rest of its load is then run in parts with them."""
+        while True:
+            calls = (self.large(self.hold, BALLAST_BYTES) for _ in range(BALLAST_CALLS))
+            batch = [self.rng.choice(self.keys).sign(call) for call in calls]
+            tasks.create_task(self.sender.send_to(self.sender.node(), batch))
+            await asyncio.sleep(BALLAST_GAP_S)
+
     async def oddities(self) -> None:
         """Races for one nonce, for one balance, with a cancel and with the clock."""
         rng, sender = self.rng, self.sender
@@ -238,8 +260,7 @@ class Workload:
             refill = signer.sign(api.Transfer(self.poor.address, str(POOR_FUNDS)))
             spends = [self.poor.sign(api.Transfer(signer.address, str(POOR_FUNDS // 2))) for _ in range(3)]
             racers = [*rivals, regretted, self.cancel(regretted), hurried, refill, *spends]
-            call = self.work(self.probes[0], SHORT, True, self.costs[SHORT, True])
-            large = signer.sign(replace(call, input=call.input + "00" * 600))
+            large = signer.sign(self.large(self.probes[0], 600))
             racers += [large, self.cancel(large)]
             await asyncio.gather(*(sender.send_to(sender.node(), [signed]) for signed in racers))
             await asyncio.sleep(0.5)

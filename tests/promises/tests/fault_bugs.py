@@ -137,6 +137,21 @@ def a_snapshot_that_undoes_confirmed_blocks_of_an_even_number(model: Model) -> N
     model.setup.genesis.producers.append(api.Producer("fourth", OTHER_HASH))
 
 
+@caught_by("clients_tell_the_truth", FAULTS)
+def a_client_reports_a_payment_that_was_lost(model: Model) -> None:
+    model.whole_record.entries.append(rec.Paid("Rust", model.setup.poor, "succeeded", 1, 5, 0))
+
+
+@caught_by("clients_tell_the_truth", FAULTS)
+def a_client_denies_a_payment_that_was_made(model: Model) -> None:
+    model.whole_record.entries.append(rec.Paid("Rust", model.setup.poor, "refused", 1, 5, 5))
+
+
+@caught_by("clients_tell_the_truth", FAULTS)
+def a_client_in_doubt_pays_twice(model: Model) -> None:
+    model.whole_record.entries.append(rec.Paid("Rust", model.setup.poor, "unknown", 1, 5, 10))
+
+
 @caught_by("cancels_are_certain", FAULTS)
 def a_payment_after_its_cancel(model: Model) -> None:
     next(cancel for cancel in model.record.all(rec.Cancelled) if cancel.claimed).paid = True

@@ -133,6 +133,16 @@ def cancels_are_certain(model: Model) -> Evidence:
 
 
 @check
+def clients_tell_the_truth(model: Model) -> Evidence:
+    for it in model.record.all(rec.Paid):
+        model.reached[f"payments by the {it.client} client: {it.said}"] += 1
+        slowest = f"seconds of the {it.client} client's longest wait"
+        model.reached[slowest] = max(model.reached[slowest], round(it.took_s))
+        if it.balance not in {"succeeded": [it.amount], "unknown": [0, it.amount]}.get(it.said, [0]):
+            yield f"the {it.client} client said {it.said} of {it.amount}, and {it.payee} has {it.balance}"
+
+
+@check
 def every_node_serves_every_final_block(model: Model) -> Evidence:
     for end in model.record.all(rec.Unserved):
         if end.heights:
