@@ -55,7 +55,7 @@ On [the next large day](large-day-on-rules-6.md#what-gave-way-in-order) three ne
 While they were not needed, their capacity had not counted, so nothing had kept them within 8.
 
 Safety never rested on the 8: the model check lets a laggard be any distance behind. It came from memory, since a producer logged only the 3 to 16 blocks that it held for execution.
-Now it logs the later ones too, three at a time, drops their batches, and reads each back when its turn comes. The new bound only keeps the headers few. It also logs no further than `sync_gap_blocks`, so that a state sync covers all that it has vouched for.
+Now it logs the later ones too, three at a time, drops their batches, and reads each back when its turn comes. The new bound only keeps the headers few. It also logs no further than `sync_gap_blocks`, so that a state sync covers all that it has vouched for. [That was not enough](bugs/jump-drops-vouched-blocks.md).
 The voting rules and their bounds on Byzantine producers are unchanged. A laggard finds a false root later, by as much as it is behind.
 
 | Option | Verdict |

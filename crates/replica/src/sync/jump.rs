@@ -155,6 +155,24 @@ impl Syncer {
             .collect()
     }
 
+    /// Whether a jump to `block` would drop later blocks that this producer may have vouched for. It can run
+    /// its way there instead.
+    fn is_logged_past(&self, around: &Around<'_>, block: BlockRef) -> bool {
+        let tree = &around.chain.tree;
+        let (finalized, confirmed) = (tree.trunk.finalized().block, tree.trunk.confirmed().block);
+        let leads_from_trunk = |hash| {
+            let logged = tree.lineage(hash).take_while(|(_, it)| it.stored.location().is_some());
+            logged.last().is_some_and(|(_, it)| tree.trunk.find(it.block.parent).is_some())
+        };
+        around.io.is_producer()
+            && tree.allows_vouching()
+            && self.own_segment(around, block).is_none()
+            && !tree.is_damaged_between(finalized.height, confirmed.height)
+            && tree
+                .candidates()
+                .any(|(hash, it)| it.block.parent == block.hash && leads_from_trunk(hash))
+    }
+
     /// Whether to start towards a final state, or turn to it because the present one has stalled.
     fn is_wanted(&self, around: &Around<'_>, block: BlockRef) -> bool {
         match self.progress.download() {
@@ -168,6 +186,7 @@ impl Syncer {
             None => {
                 around.chain.tree.trunk.find(block.hash).is_none()
                     && self.is_worth_syncing(around, block.height)
+                    && !self.is_logged_past(around, block)
             }
         }
     }
@@ -284,7 +303,9 @@ impl Syncer {
     }
 
     fn import_chunks(&mut self, around: &mut Around<'_>) -> Option<Range<u64>> {
-        let is_given_up = self.are_only_blocks_left(around);
+        // A sync that is resumed, or that turns, may have an earlier target than the one that began it.
+        let is_given_up = self.are_only_blocks_left(around)
+            || self.is_logged_past(around, self.progress.download()?.block());
         let sync = self.progress.download_mut()?;
         let BlockRef { hash, height, .. } = sync.block();
         let chain = &around.chain.tree.trunk;

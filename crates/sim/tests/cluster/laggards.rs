@@ -1,8 +1,11 @@
 //! A producer that finality needs is slow to run blocks, and vouches for them on a majority's root.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use marrowgate_consensus as consensus;
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Condition, Halt, Message, Update};
+use marrowgate_replica::{Condition, Halt, Message, Response, Update};
 use marrowgate_sim::{Checker, Processor, Setup};
 use marrowgate_types::{Address, BlockRef, Change, Hash, Phase, Rules};
 
@@ -139,6 +142,44 @@ fn after_a_blackout_the_laggard_alone_has_what_it_vouched_for_and_its_card_shows
     assert_eq!(assembled.base.height.0, height + VOUCHED_BLOCKS);
     (0..7).for_each(|at| net.start(at));
     net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn a_laggard_that_can_fetch_no_more_blocks_does_not_jump_to_a_state_behind_those_it_vouched_for() {
+    let mut net = five_of_seven(|setup| setup.settings.checkpoint_blocks = 24);
+    let height = hold_up(&mut net, 600);
+    net.run_slots(VOUCHED_BLOCKS - 1);
+    let vouched = net.final_height(0);
+    let offered = Rc::new(Cell::new(0));
+    let seen = offered.clone();
+    net.tamper = Some(Box::new(move |_, to, message| match &message {
+        _ if to != LAGGARD => Some(message),
+        Message::Reply { response: Response::Checkpoint { certificate, .. }, .. } => {
+            seen.set(certificate.block.height.0);
+            Some(message)
+        }
+        Message::Reply { id, response: Response::Blocks(_) } => {
+            Some(Message::Reply { id: *id, response: Response::Nothing })
+        }
+        Message::Consensus(consensus::Message::Proposal(_))
+        | Message::Abridged(_)
+        | Message::Foreword(_)
+        | Message::Remainder(_)
+        | Message::Certified { block: Some(_), .. } => None,
+        _ => Some(message),
+    }));
+    // It hears of blocks that it cannot get. Then blocks stop, and with them the others' checkpoints.
+    net.run_slots(3);
+    net.kill(3);
+    net.until("it is offered a state", 500 * SLOT_MS, |_| offered.get() > 0);
+    assert!((height + 1..vouched).contains(&offered.get()), "{offered:?}, {vouched}");
+    net.run_slots(20);
+    assert_eq!(net.final_height(0), vouched);
+    (0..=LAGGARD).for_each(|at| net.cut_power(at));
+    net.tamper = None;
+    (0..LAGGARD).for_each(|at| net.replace_disk(at, MemDisk::new()));
+    let assembled = net.restart(&[0, 1, 2, 3, 4, 5, 6], true).unwrap();
+    assert_eq!(assembled.base.height.0, vouched);
 }
 
 #[test]
