@@ -10,7 +10,7 @@ use marrowgate_disk::DiskError;
 use marrowgate_ledger::{Fault, State};
 use marrowgate_replica::{Halt, LogError, LoggedBlock, Replica, Update, View};
 use marrowgate_state::StateError;
-use marrowgate_types::{BlockHash, BlockRef, Height, Ranges, Transaction, TxId};
+use marrowgate_types::{BlockHash, BlockRef, Height, Ranges, Timestamp, Transaction, TxId};
 
 use super::{Audit, Checked, demand, violation};
 use crate::Seen;
@@ -33,6 +33,8 @@ pub(super) struct Served {
     pub(super) rolled_back: bool,
     /// Whether it has voted with its present disk.
     pub(super) has_voted: bool,
+    /// Its clock when it last lost its marks. It may have voted for a block up to then, and publish that later.
+    lost_marks: Option<Timestamp>,
     damaged: bool,
     /// The blocks whose receipts a restore of it has reported as unverified.
     unverified: Ranges,
@@ -84,6 +86,7 @@ impl Audit {
                 // A lone producer's votes reach no wire. Any other may have fetched a block of its lost disk.
                 node.has_voted |= block.certificate.as_ref().is_some_and(|it| it.vote_count() == 1)
                     && block.block.producer.index() == at
+                    && node.lost_marks < Some(block.block.time)
                     && self.chain.get(block.reference.hash).is_none();
                 self.chain.confirm(block, node.timeline, may_fork)?;
             }
@@ -168,6 +171,11 @@ impl Audit {
     /// Notes that nothing shows any more that a node's disk has all its votes.
     pub(crate) fn lost_proof(&mut self, at: usize) {
         self.nodes[at].has_voted = false;
+    }
+
+    pub(crate) fn lost_marks(&mut self, at: usize, clock: Timestamp) {
+        self.nodes[at].lost_marks = Some(clock);
+        self.lost_proof(at);
     }
 
     /// The last final block that a node has served from its present disk.

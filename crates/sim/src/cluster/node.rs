@@ -250,7 +250,7 @@ impl Cluster {
     pub fn lose_marks(&mut self, at: usize) {
         self.kill(at);
         self.nodes[at].marks = Some(MemDisk::new());
-        self.audit.lost_proof(at);
+        self.audit.lost_marks(at, self.clock(at).wall);
     }
 
     /// Freezes a running node. Its links stay up.

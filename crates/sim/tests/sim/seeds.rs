@@ -117,7 +117,7 @@ fn a_chain_that_loses_a_site_is_restarted_and_keeps_every_confirmed_block() {
 
 #[test]
 fn operators_who_follow_the_runbook_or_slip_recover_from_every_disaster() {
-    let sweep = passes((FIRST_SEED_WITH_STORY..).take(150), None);
+    let sweep = passes((FIRST_SEED_WITH_STORY..).take(150).chain([5_730_005]), None);
     for seen in Seen::OF_STORIES.into_iter().chain([Seen::LosslessRestart, Seen::SoundMajority]) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
