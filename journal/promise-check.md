@@ -345,3 +345,51 @@ Three more runs had only the bench's checks, at 3,000 a second:
 | the same without the calls and the wipe, to tell the wipe from the move | 0 violations |
 
 **`producers` misleads while finality rests on a laggard.** It counts only healthy producers. So as blocks became final in every slot, it said "Nothing can go on until a majority runs" among four, and among seven it named an emergency restart. That is still open.
+
+## Parts, the clients and payments in one request
+
+Three things had no record: blocks that are run in parts, the clients' choice of a node, and posts with `until=final` or `if_behind`.
+
+| Option for parts | Verdict |
+| --- | --- |
+| 1,500 transfers in a block | Not built. The recorder signs and checks each in Python. |
+| A small `ordinary_units` | Not built. No real chain has it. |
+| **Nine calls of 30 KB every 0.7 s** | `--heavy`. They bring a block over the threshold, and the rest of its load is run with them. |
+
+**A wrong guess** was that the usual load never streams. The nodes' metrics, which every run now reads, showed 77 to 115 such blocks in three runs without ballast, and none in a fourth.
+
+**The runs** were at `51a5bd76`, on 20 shared cores whose load was 75 to 420, so each took 7 to 28 minutes. *In parts* counts a block once for each node.
+
+| Run | Blocks | Transactions | Faults | In parts; run again | Result |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `default` | 3,678 | 92,514 | 32 | | **failed** `an_overload_ends_with_its_cause`, and incomplete |
+| `upgrade` | 3,440 | 91,755 | 33 | | **the same** |
+| `large` | 546 | 139,650 | 32 | | held |
+| heavy, seed 21 | 787 | 10,920 | 8 | 244; 17 | **failed** three checks by the ballast's own fault, and incomplete |
+| heavy, seven producers, seed 22 | | | 8 | | **stalled** |
+| `writes` | | | 0 | | **stalled** before the load |
+| *after the repairs below* | | | | | |
+| `default`'s options, with `--heavy` and `--clients` | 4,127 | 136,358 | 32 | 1,186; 180 | held |
+| `upgrade` | 3,518 | 118,844 | 33 | 0 | held |
+| `fast` | 3,125 | 129,027 | 32 | 115; 8 | held. A first try was stopped for the repairs |
+| `writes` | 1,102 | 25,462 | 10 | 88; 39 | held |
+| `disasters`, and its restored chain | 1,551, 1,264 | 27,181, 20,939 | 9, 1 | 77; 45 | no violation, but **incomplete** |
+| heavy, seven producers, seed 22, and its restored chain | 298, 309 | 12,206, 9,672 | 8, 1 | 761; 15 | held |
+| heavy, from 0.5.0 to rules 6, seed 23 | 624 | 18,867 | 28 | 369; 23 | held |
+| CI's second with `--heavy`, and its restored chain | 1,118, 1,043 | 25,568, 19,788 | 9, 1 | 257; 75 | no violation, but **incomplete**. So CI stays as it was |
+
+In the three runs with `--clients` that held, the Rust client made 391 payments and the TypeScript client 3,328. Each was reported as made, and was made once. The longest wait was 23 s.
+Among seven nodes or more, the TypeScript client makes Node warn of too many listeners on one request's signal. It removes them.
+
+| The check's own fault | Now |
+| --- | --- |
+| The recorder was 370 and 630 blocks behind, and blamed the nodes. The lone transactions that blocks took from that moment were final within 2.8 s | It asks each node whether its probe is final, within the same 30 s, and reads eight blocks at once |
+| The ballast was expected to succeed, but a probe cannot read so long an input | It is sent as a call that fails |
+| The long call that a restore freezes was outbid for three minutes, and the last fault waited behind it | It is cancelled once the backup is set aside |
+| Only a doomed node had answered lately, so no other was asked again | All are asked then |
+| *Incomplete* means that every invitation expired before its second approval. It lasts 40 blocks, which is 8 s | Unchanged. A busy machine can still cause it |
+
+`scenarios/faults/every-kind.toml` ran at 200 a second in place of 1,000. Its 50,000 calls waited through nine faults, with no violation in 500,000 balances.
+
+**The simulator** ran 1,200 fresh seeds, 100 from each of twelve ranges, and many had Byzantine producers. One failed, by the checker's fault: in 5,730,005 it took a lone producer's earlier vote for a new one.
+A directed story found [that a state sync dropped vouched blocks](bugs/jump-drops-vouched-blocks.md).
