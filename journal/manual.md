@@ -170,4 +170,42 @@ That found these sentences out of date:
 - Changing a chain sent the reader to an "emergency restart", which no command makes any more.
 - The treasurer's page said that a large payout takes minutes, which is not so in the profile that the manual recommends.
 
-No newcomer has read the result yet.
+## A walk from the README
+
+This walk was model-run, by a model that had seen nothing of the project and followed only the README's links. No person has done it. It used a built binary, so `cargo run` and
+`cargo install` were not tried, and nor were systemd, nginx, Prometheus or a browser. It met no wrong amount, and no command of the guides failed.
+
+It ran the demo with 2,000 members. It started four producers on one machine by the operator's steps, with an archive, a gateway and both kinds of backup. It loaded 1,200 members from a sheet with semicolons, a title and a total,
+and paid a dividend with rounding and tax. Then it wrote, tested, deployed and called a contract that refunds by purchases until a deadline.
+
+| Stumble | Repair |
+| --- | --- |
+| The demo ended in the bench's report of 16 lines, with words such as "folded" and "spreading", and on a busy machine "THE BENCH WAS A LIMIT". That read like a failure. | It ends in three lines. `--json` still has every figure. |
+| "Fault: Kill on nodes [3]", and "every node's roots" | The first is in words, and the README says what a root is. |
+| **The operator's steps opened the peer port to anyone.** `peers admit` came two tasks later, under the gateway, although the README says to keep nodes private. | It is part of joining. Adding a follower or a producer now says to admit it, and both were tried. |
+| After those steps no other machine could reach the API, and `treasury books` failed for want of an archive. | A last step gives the treasurer a node. |
+| Every operator sends a file named `card.json`, and the next command wants `cards/*.json`. | The step says how to name them. |
+| Nothing said how many coins to make, which cannot be changed later. | The step says. |
+| The producers of a new chain are `recovering`, which the reference explained as having restarted. | It says "just started". |
+| Writing a test needed the source, since no page said how to attach coins or let time pass. Nor did one name the fields of `context()`, or say how to read the SDK's doc comments. | The SDK's reference does. |
+| `--value 2` gave the result `"2000000"`, and `refund`, `number` and `revision` were unexplained. | Each is named where its subject is. |
+
+The first `cargo test` of a contract took 9 minutes of processor time, for about 180 crates. That was left as it is.
+
+| To find | Files opened after the architecture page |
+| --- | --- |
+| where a step is frozen | 3. The page named `vm/src/frozen.rs` and `engine/calls.rs`, and the work is in a third, which it now names |
+| where a producer votes | 1 |
+| where a backup is checked | 1 |
+
+The last two prove little, because the page had been given a line for each of exactly these questions.
+
+**The rewrite was then compared with the longer tasks and reference**, though not with the internals. Most of what was cut stands in `--help`, `/openapi.json`, the settings file, the alerts or a refusal. These stood only in the code, and were put back:
+
+- the kinds of line in the books, how withholding is rounded, and the apostrophe in exported ids, all of which an auditor needs;
+- links for `(former)` accounts, and that restoring from a bucket needs its variables;
+- that only one of two producers must be reachable;
+- a gateway's chain id, and that a recipient cannot look a payment up there;
+- the clients' `finishImport`, secret votes and proxies, and the section on testing a contract.
+
+The second TypeScript example did not run: it lacked an import and two variables, and did not pass a strict type check. Both examples now pass that, and ran against a devnet from the packed client. No test runs them.

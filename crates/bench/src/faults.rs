@@ -39,6 +39,20 @@ pub(super) fn save_disks(devnet: &Devnet, faults: &[Fault]) -> Result<(), Devnet
     rolled_back.flat_map(|fault| &fault.nodes).try_for_each(|&node| devnet.node(node).save())
 }
 
+fn in_words(harm: Harm) -> &'static str {
+    match harm {
+        Harm::Kill => "killing",
+        Harm::KillLeader => "killing the next leader,",
+        Harm::Pause => "pausing",
+        Harm::Partition => "cutting off",
+        Harm::Wipe => "wiping",
+        Harm::RollBack => "rolling back",
+        Harm::CrashInStep => "a crash inside a step, at",
+        Harm::CrashBeforeWrite => "a crash before a block is written, at",
+        Harm::CrashBeforeVote => "a crash before a vote, at",
+    }
+}
+
 /// Gives `None` if the load ends before the fault is due. On given nodes it only says when their
 /// operator is to cause it.
 pub(super) async fn inflict(
@@ -75,7 +89,8 @@ pub(super) async fn inflict(
         Harm::CrashBeforeWrite => crash(run, devnet, &nodes, CrashPoint::BeforeWrite).await?,
         Harm::CrashBeforeVote => crash(run, devnet, &nodes, CrashPoint::BeforeVote).await?,
     }
-    run.say(format!("Fault: {action:?} on nodes {nodes:?}, for {:?}.", fault.length));
+    let victims = Vec::from_iter(nodes.iter().map(|node| format!("node {node}"))).join(", ");
+    run.say(format!("Fault: {} {victims}, for {:?}.", in_words(action), fault.length));
     let began = run.now();
     run.load_over.run_until_cancelled(sleep(fault.length)).await;
     let first_to_see: Vec<usize> = {
@@ -93,7 +108,7 @@ pub(super) async fn inflict(
     let is_back = timeout(patience, back_in_service(run, &nodes)).await.is_ok();
     let back_in_service_s = over.elapsed().as_millis() as f64 / 1_000.0;
     if is_back {
-        run.say(format!("Nodes {nodes:?} are back in service after {back_in_service_s} s."));
+        run.say(format!("Back in service {back_in_service_s} s after the fault ended: {victims}."));
     } else {
         run.violation(format!(
             "after {action:?}, nodes {nodes:?} were not back in service within {patience:?}"

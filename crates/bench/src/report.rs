@@ -193,6 +193,15 @@ impl Report {
         }
     }
 
+    /// What was checked, and examples of what was wrong.
+    pub fn verdict(&self) -> String {
+        let Self { balances_checked, reads_checked, violations, .. } = self;
+        let checked = format!(
+            "checked  {balances_checked} balances, {reads_checked} reads and every node's roots: {violations} violations"
+        );
+        self.violation_examples.iter().fold(checked, |text, example| text + "\n  " + example)
+    }
+
     fn show_refusals(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kinds =
             [("admitted at once", &self.admitted), ("admitted later", &self.refused_at_first)];
@@ -301,11 +310,6 @@ impl fmt::Display for Report {
         self.followers.iter().try_for_each(|followers| followers.fmt(f))?;
         usage::show(f, &self.nodes)?;
         self.machines.iter().try_for_each(|machine| machine.fmt(f))?;
-        let Self { balances_checked, reads_checked, violations, .. } = self;
-        write!(
-            f,
-            "checked  {balances_checked} balances, {reads_checked} reads and every node's roots: {violations} violations"
-        )?;
-        self.violation_examples.iter().try_for_each(|example| write!(f, "\n  {example}"))
+        f.write_str(&self.verdict())
     }
 }

@@ -34,6 +34,14 @@ fn the_demo_pays_every_member_through_a_kill() {
 }
 
 #[test]
+fn the_demo_ends_with_a_summary_and_not_the_whole_report() {
+    let ran = Ran::success(&mut command(env!("CARGO_MANIFEST_DIR").as_ref(), "demo --members 500"));
+    let headings = Vec::from_iter(ran.out.lines().filter_map(|line| line.split(' ').next()));
+    assert_eq!(headings, ["payout", "load", "checked"]);
+    assert!(ran.out.contains("500 members were paid") && ran.out.contains(": 0 violations"));
+}
+
+#[test]
 fn every_promise_holds_through_each_kind_of_fault() {
     let (report, _) = run("bench tests/faults.toml");
     assert_eq!(report["violations"], 0);

@@ -1,5 +1,6 @@
 //! `bench`: runs a scenario and prints its figures.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -60,7 +61,10 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let Some(file) = &args.scenario else { return conclude(&bench::merge(&args.merge)?, global) };
+    let Some(file) = &args.scenario else {
+        let report = bench::merge(&args.merge)?;
+        return conclude(&report, &report, global);
+    };
     // The bench gives the key's money to accounts whose keys it forgets. So it never picks up the
     // node that a shell names for everyday commands.
     let given_nodes = global.api.as_ref().filter(|_| global.api_is_typed);
@@ -99,7 +103,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         None => on_devnet(scenario, args.dir.as_deref()).await?,
         Some(nodes) => bench::run(scenario, nodes, Arc::new(narrator())).await?,
     };
-    conclude(&report, global)
+    conclude(&report, &report, global)
 }
 
 /// Runs `scenario` on a new devnet in `dir`, or in a temporary folder.
@@ -132,9 +136,9 @@ fn narrator() -> impl Fn(News) + Send + Sync {
     }
 }
 
-/// Prints the report, and fails if it holds a violation.
-pub(crate) fn conclude(report: &Report, global: &Global) -> anyhow::Result<()> {
-    global.print(report, report)?;
+/// Prints `text`, or the report as JSON, and fails if the report holds a violation.
+pub(crate) fn conclude(report: &Report, text: impl Display, global: &Global) -> anyhow::Result<()> {
+    global.print(report, text)?;
     ensure!(report.violations == 0, "{} checks failed", report.violations);
     Ok(())
 }

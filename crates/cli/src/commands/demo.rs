@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use marrowgate_bench::{Fault, Harm, Load, Moment, Network, Payout, Scenario, When};
+use marrowgate_bench::{Fault, Harm, Load, Moment, Network, Payout, Report, Scenario, When};
 use marrowgate_node::Profile;
 
 use super::bench;
@@ -70,5 +70,19 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         list: None,
         replacement: None,
     };
-    bench::conclude(&bench::on_devnet(scenario, None).await?, global)
+    let report = bench::on_devnet(scenario, None).await?;
+    bench::conclude(&report, summary(&report), global)
+}
+
+/// The few figures that mean something to a newcomer. `--json` has all of the bench's.
+fn summary(report: &Report) -> String {
+    let payout = report.payout.as_ref().map_or("did not land".into(), |it| {
+        format!("{} members were paid in {} blocks, or {:.1} s", it.members, it.blocks, it.seconds)
+    });
+    let Report { transactions, p99_ms, .. } = report;
+    format!(
+        "payout   {payout}\n\
+         load     99% of {transactions} other transactions were final within {p99_ms} ms\n{}",
+        report.verdict()
+    )
 }
