@@ -18,6 +18,20 @@ for the whole guide, on 32 shared cores at a load of 125. After a change to the 
 tests, `cargo test` took 3 s. If the crates are ever published, only two lines of the template change.
 `contract new --git URL` changes those two lines, for an author who has a repository to name: the project then has 6 files in place of 315.
 
+## A quicker first test
+
+The first `cargo test` compiled 185 crates. Many came with the library that checks signatures eight at a time, which a contract's tests never need.
+Each row is one run of the template and a further test that pays 100,000 friends, on 4 cores, side by side.
+
+| Option | The first `cargo test`: s; processor s | A later one, s |
+| --- | --- | --- |
+| As it was | 161; 552 | 2.5 |
+| **That library is behind the feature `lanes`, which a node turns on** | **131; 443** | **2.4** |
+| The same, and only the interpreter is fully optimised | 113; 378 | 3.5 |
+
+The last was rejected, because an author builds once and tests many times. Optimising only four crates was worse still: a later run took four times the processor time.
+What remains is the ledger, `wasmparser` and the C library that checks passkeys. Only tests that drive an installed binary would avoid those.
+
 ## Getting the sources into the binary
 
 A package may hold only files under its own folder. Copies would go stale, and a build script has no

@@ -1,10 +1,6 @@
 //! The two libraries that check signatures. The processor decides which is used, so both must give
 //! the same verdict on every input, or nodes would disagree about a block.
 
-use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing as lanes;
-use commonware_parallel::Sequential;
 use ed25519_zebra::VerificationKey;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
@@ -19,12 +15,13 @@ pub(super) enum Backend {
     /// The faster one on most processors. Its batches are checked by [`equation`].
     Zebra,
     /// Works on eight points at once. With AVX-512 IFMA it is three to four times faster.
+    #[cfg(feature = "lanes")]
     Lanes,
 }
 
 impl Backend {
     pub(super) fn fastest() -> Self {
-        #[cfg(target_arch = "x86_64")]
+        #[cfg(all(feature = "lanes", target_arch = "x86_64"))]
         if is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl") {
             return Self::Lanes;
         }
@@ -37,10 +34,8 @@ impl Backend {
             Self::Zebra => VerificationKey::try_from(signer.0)
                 .and_then(|key| key.verify(&signature.0.into(), &statement.message()))
                 .is_ok(),
-            Self::Lanes => {
-                let (key, signature) = in_lanes(claim);
-                key.verify(statement.namespace.as_bytes(), &statement.digest, &signature)
-            }
+            #[cfg(feature = "lanes")]
+            Self::Lanes => lanes::holds(claim),
         }
     }
 
@@ -51,28 +46,10 @@ impl Backend {
         let mut coefficients = coefficients(claims);
         match self {
             Self::Zebra => equation::holds(claims, &mut coefficients),
-            Self::Lanes => {
-                let parsed: Vec<_> =
-                    claims.iter().map(|claim| (in_lanes(claim), claim.statement)).collect();
-                lanes::VerifyingKey::verify_batch(
-                    &mut coefficients,
-                    &parsed,
-                    |_, ((public_key, signature), statement)| BatchEntry {
-                        namespace: statement.namespace.as_bytes(),
-                        message: &statement.digest,
-                        public_key,
-                        signature,
-                    },
-                    &Sequential,
-                )
-            }
+            #[cfg(feature = "lanes")]
+            Self::Lanes => lanes::all_hold(claims, &mut coefficients),
         }
     }
-}
-
-fn in_lanes(claim: &Claim) -> (lanes::VerifyingKey, lanes::Signature) {
-    let key = DecodeExt::decode(Copying(&claim.signer.0[..])).expect("any 32 bytes decode");
-    (key, DecodeExt::decode(Copying(&claim.signature.0[..])).expect("any 64 bytes decode"))
 }
 
 /// A batch's coefficients must be unknown to whoever chose its signatures. Deriving them from all
@@ -87,5 +64,7 @@ fn coefficients(claims: &[Claim]) -> ChaCha20Rng {
     ChaCha20Rng::from_seed(blake3::hash(&transcript).into())
 }
 
+#[cfg(feature = "lanes")]
+mod lanes;
 #[cfg(test)]
 mod tests;
