@@ -18,15 +18,18 @@ const BALLOTS_CODE: &[u8] = include_bytes!("../wasm/ballots.wasm");
 /// Earlier rules lack the host functions of secret ballots. The move to rules 6 replaces this module.
 const BALLOTS_CODE_OF_RULES_5: &[u8] = include_bytes!("../wasm/ballots-0.5.0.wasm");
 
-/// The modules of 0.4.0 and 0.5.0, which a chain keeps until it changes its rules. Those of earlier releases need
+/// The modules of 0.4.0 to 0.6.0, which a chain keeps until it changes its rules. Those of earlier releases need
 /// no entry: the ledger replaces them as they are deployed, and in every state that is queried.
-const RELEASED: [(Part, &str); 6] = [
+const RELEASED: [(Part, &str); 9] = [
     (Part::Register, "a2ad6c820f7f46e3b238b08f29f858aa6becdf3a45c9c06d09c36500d38fdd6f"),
     (Part::Fund, "971dbef6d8db8c52391ede7f6ab77b70bd157ec9a4e6f97b34e59be0eb928a58"),
     (Part::Ballots, "fd3a88fb6c9239af5adf42a39024ca160afcdbbabb15f854654cb966de9e5cc4"),
     (Part::Register, "7e260ed33204f7b545a40d07bf2476258fd45d4c9d5ca4dc7ddd1f8fb48848f7"),
     (Part::Fund, "ef240e640fa5b8fd96f13623b66222c84b455211c024d466fec4193143a74d97"),
     (Part::Ballots, "b62c12368ecbc9eea88adcfd7a68efcfc13dbff4b5a46c795575322b3f4341f4"),
+    (Part::Register, "ee5143de6b9de24242d483d42eac0d2e76c1307ce5bebb1403da83e3ef0cbb11"),
+    (Part::Fund, "3585b4544aadea5f717f8915fcef9b1ed37abea66f41668724e0f5c87d1c9570"),
+    (Part::Ballots, "fa229634e5d1f9fa6254472309edf6d09ee72f1295f1131dec02ce2d2a165328"),
 ];
 
 /// The three contracts of a treasury.
@@ -305,6 +308,21 @@ impl Treasury {
             Part::Fund => self.fund,
             Part::Register => self.register,
             Part::Ballots => self.ballots,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_released_modules_are_those_that_rules_4_and_later_install() {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../ledger/src/migrate");
+        for (at, (part, hash)) in RELEASED.into_iter().enumerate() {
+            let file = format!("to_rules_{}/{part:?}.wasm", 4 + at / 3).to_lowercase();
+            let code = std::fs::read(format!("{folder}/{file}")).unwrap();
+            assert_eq!(Hash::of(&code).to_string(), hash, "{file}");
         }
     }
 }

@@ -56,3 +56,11 @@ pub(super) const FIFTH: Released = Released([
     "ef240e640fa5b8fd96f13623b66222c84b455211c024d466fec4193143a74d97",
     "b62c12368ecbc9eea88adcfd7a68efcfc13dbff4b5a46c795575322b3f4341f4",
 ]);
+
+/// Release 0.6.0. No later rules replace these yet.
+#[cfg(test)]
+pub(super) const SIXTH: Released = Released([
+    "ee5143de6b9de24242d483d42eac0d2e76c1307ce5bebb1403da83e3ef0cbb11",
+    "3585b4544aadea5f717f8915fcef9b1ed37abea66f41668724e0f5c87d1c9570",
+    "fa229634e5d1f9fa6254472309edf6d09ee72f1295f1131dec02ce2d2a165328",
+]);

@@ -2,8 +2,7 @@
 //!
 //! The new modules read the storage of rules 5 as it is.
 //!
-//! Until rules 6 are released, the modules here are links to those that `contracts/build` makes. The
-//! release replaces them with copies, which then must never change.
+//! The modules here are part of rules 6, and must never change: other bytes would give stored blocks other roots.
 
 use marrowgate_types::Hash;
 
@@ -18,4 +17,14 @@ const MODULES: [&[u8]; 3] =
 fn successor(code_hash: Hash) -> Option<&'static [u8]> {
     let part = released::FIFTH.part(code_hash).or_else(|| to_rules_5::replaced(code_hash))?;
     Some(MODULES[part as usize]).filter(|code| Hash::of(code) != code_hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_modules_of_rules_6_are_the_released_ones() {
+        assert_eq!(MODULES.map(|code| Hash::of(code).to_string()), released::SIXTH.0);
+    }
 }
