@@ -134,6 +134,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [vouching](vouching.md) | How does finality go on without waiting for the slowest producers to execute? |
 | [slow-checks-are-no-queue](slow-checks-are-no-queue.md) | Why did a slow voter make other nodes refuse senders? |
 | [a-busy-link-does-not-gather](a-busy-link-does-not-gather.md) | Why did it still do so after the first fix? |
+| [peak-against-0.5.0](peak-against-0.5.0.md) | Is the peak rate on 2 cores lower than in 0.5.0, and why? |
 | [streaming](streaming.md) | How is a block run before it is proposed, and to the same root? |
 | [state-root](state-root.md) | Why is the state root in the votes, and not in the proposal? |
 | [clocks](clocks.md) | How do producers with wrong clocks keep one time? |
