@@ -17,7 +17,8 @@ use crate::peers::Peers;
 /// The part of a slot that a block may take, in percent. Votes, the index and the next block's
 /// signatures need the rest.
 const SHARE_PERCENT: u64 = 45;
-/// The same with its waits for a core. In those the rest is being done, so they need no second allowance.
+/// The same with its waits for a core and its [parts](super::stream). In the waits the rest is being done, and
+/// no vote waits for the parts, so neither needs a second allowance.
 const CROWDED_PERCENT: u64 = 70;
 /// However short the slot, a block may take this long, since a sync alone can take a good part of it.
 const LEAST_ALLOWED_MS: u64 = 100;
@@ -39,18 +40,19 @@ fn least(params: &Params) -> Units {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Took {
     pub(super) ms: u64,
-    /// The part in which it waited for a core.
-    starved_ms: u64,
+    /// The part in which it waited for a core, or ran before its block's proposal.
+    excused_ms: u64,
 }
 
 impl Took {
-    pub(super) fn and(self, other: Self) -> Self {
-        Self { ms: self.ms + other.ms, starved_ms: self.starved_ms + other.starved_ms }
+    /// The time of a whole block whose parts took `parts_ms`.
+    pub(super) fn after_parts(self, parts_ms: u64) -> Self {
+        Self { ms: self.ms + parts_ms, excused_ms: self.excused_ms + parts_ms }
     }
 
     /// What counts against [`SHARE_PERCENT`].
     fn counted_ms(self) -> u64 {
-        self.ms.saturating_sub(self.starved_ms).max(self.ms * SHARE_PERCENT / CROWDED_PERCENT)
+        self.ms.saturating_sub(self.excused_ms).max(self.ms * SHARE_PERCENT / CROWDED_PERCENT)
     }
 }
 
@@ -65,7 +67,7 @@ impl Stopwatch {
     pub(super) fn took(&mut self, queued_ms: u64, around: &Around<'_>) -> Took {
         let ended_ms = around.io.uptime_ms;
         let began_ms = queued_ms.max(std::mem::replace(&mut self.last_ended_ms, ended_ms));
-        Took { ms: ended_ms - began_ms, starved_ms: around.starved_ms }
+        Took { ms: ended_ms - began_ms, excused_ms: around.starved_ms }
     }
 }
 
@@ -155,7 +157,7 @@ mod tests {
     }
 
     fn took(ms: u64) -> Took {
-        Took { ms, starved_ms: 0 }
+        Took { ms, excused_ms: 0 }
     }
 
     #[test]
@@ -167,6 +169,19 @@ mod tests {
             }
             let took_ms = 50 + capacity.0.0 / units_per_ms;
             assert!((850..=950).contains(&took_ms), "{took_ms} ms at {units_per_ms}");
+        }
+    }
+
+    #[test]
+    fn streamed_blocks_settle_at_more_of_the_slot_and_no_more_after_their_proposal() {
+        for (ahead_percent, expected_ms) in [(75, 1_400), (10, 1_000)] {
+            let mut capacity = Capacity::new(&params());
+            for _ in 0..12 {
+                let (weight, all_ms) = (capacity.0, capacity.0.0 / 2_000);
+                let parts_ms = all_ms * ahead_percent / 100;
+                capacity.observe(&params(), weight, took(all_ms - parts_ms).after_parts(parts_ms));
+            }
+            assert!((capacity.0.0 / 2_000).abs_diff(expected_ms) <= 10, "{capacity:?}");
         }
     }
 

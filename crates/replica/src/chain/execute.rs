@@ -238,7 +238,7 @@ impl Chain {
                 around.counters.streamed_blocks += u64::from(is_streamed);
                 around.counters.rerun_blocks += u64::from(had_parts && !is_streamed);
                 // Parts that were run in vain must not let a stranger lower the capacity.
-                let took = if is_streamed { took.and(chain.parts_took(after)) } else { took };
+                let took = if is_streamed { took.after_parts(chain.parts_ms(after)) } else { took };
                 chain.executed(around, hash, stage, weight, took);
             },
         );

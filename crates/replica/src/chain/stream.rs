@@ -16,7 +16,6 @@ use marrowgate_types::{
 use marrowgate_wire::{Part, ShortName};
 use parking_lot::Mutex;
 
-use super::capacity::Took;
 use super::{Around, Chain};
 use crate::io::Io;
 use crate::limits::{MAX_BLOCK_BATCHES, batch_weight};
@@ -47,7 +46,7 @@ pub(super) struct Stream {
     time: Timestamp,
     jobs: usize,
     is_running: bool,
-    took: Took,
+    took_ms: u64,
     /// It is taken when a child of the parent is run.
     shared: Option<Shared>,
 }
@@ -114,7 +113,7 @@ impl Chain {
             it.parent != parent || it.round < round && it.jobs == 0 && it.shared.is_some()
         };
         if first == 0 && self.execution.stream.as_ref().is_none_or(is_superseded) {
-            let (named, parts, started, weight, jobs, is_running, took) = Default::default();
+            let (named, parts, started, weight, jobs, is_running, took_ms) = Default::default();
             self.execution.stream = Some(Stream {
                 round,
                 parent,
@@ -126,7 +125,7 @@ impl Chain {
                 time: Timestamp::ZERO,
                 jobs,
                 is_running,
-                took,
+                took_ms,
                 shared: Some(Shared::default()),
             });
         }
@@ -163,7 +162,7 @@ impl Chain {
         let parent = stream.parent;
         around.run_block(JobKind::Part, weight, work, move |chain, _, (), took| {
             if let Some(stream) = chain.execution.stream.as_mut().filter(|it| it.parent == parent) {
-                (stream.is_running, stream.took) = (false, stream.took.and(took));
+                (stream.is_running, stream.took_ms) = (false, stream.took_ms + took.ms);
             }
         });
         Some(())
@@ -180,9 +179,9 @@ impl Chain {
     }
 
     /// The time that the parts on `parent` took.
-    pub(super) fn parts_took(&self, parent: BlockHash) -> Took {
+    pub(super) fn parts_ms(&self, parent: BlockHash) -> u64 {
         let stream = self.execution.stream.as_ref().filter(|it| it.parent == parent);
-        stream.map(|it| it.took).unwrap_or_default()
+        stream.map_or(0, |it| it.took_ms)
     }
 
     /// What this leader has named of its block in `round`.

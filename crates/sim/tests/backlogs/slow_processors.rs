@@ -1,5 +1,6 @@
 //! Finality needs a producer that is slow to run blocks.
 
+use marrowgate_replica::Message;
 use marrowgate_sim::{Processor, Setup};
 use marrowgate_types::Params;
 
@@ -51,11 +52,14 @@ fn with_19_of_60_cut_off_finality_does_not_wait_for_three_that_are_19_blocks_beh
     assert!(record.finals >= 9 && record.longest_wait_ms < 5_000, "{record:?}");
 }
 
-#[test]
-fn crowded_cores_carry_what_fits_most_of_a_slot_and_capacity_is_back_within_three_slots() {
+/// The capacity on crowded cores, and a second after they have become free.
+fn capacities(has_parts: bool) -> [u64; 2] {
     let mut setup = Setup::new(4, 0);
     setup.params = Params { block_time_ms: 400, ..Params::default() };
     let mut crowd = Crowd::new(setup, 0);
+    crowd.cluster.tamper = Some(Box::new(move |_, _, message| {
+        (has_parts || !matches!(message, Message::Part(_))).then_some(message)
+    }));
     let mut capacity_after = |starved_percent, seconds| {
         for node in &mut crowd.cluster.nodes {
             node.processor =
@@ -65,9 +69,17 @@ fn crowded_cores_carry_what_fits_most_of_a_slot_and_capacity_is_back_within_thre
         assert!(record.blocks + 1 >= record.slots, "{record:?}");
         crowd.cluster.view(0).counters.capacity_units
     };
-    // 720,000 units have a core for 45% of a slot. If they wait twice as long for it, 373,000 take 70%.
-    let capacities = [capacity_after(200, 4), capacity_after(0, 1)];
-    for (capacity, expected) in capacities.into_iter().zip([373_000, 720_000]) {
-        assert!(capacity.abs_diff(expected) < expected / 8, "{capacities:?}");
+    [capacity_after(200, 4), capacity_after(0, 1)]
+}
+
+#[test]
+fn crowded_cores_carry_what_fits_most_of_a_slot_and_capacity_is_back_within_three_slots() {
+    // 720,000 units have a core for 45% of a slot, and 1,120,000 for the 70% that parts may take. If they wait
+    // twice as long for it, 373,000 take 70%.
+    for (has_parts, expected) in [(false, [373_000, 720_000]), (true, [373_000, 1_120_000])] {
+        let capacities = capacities(has_parts);
+        for (capacity, expected) in capacities.into_iter().zip(expected) {
+            assert!(capacity.abs_diff(expected) < expected / 8, "{has_parts}: {capacities:?}");
+        }
     }
 }
