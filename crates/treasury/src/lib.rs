@@ -39,6 +39,7 @@ mod reader;
 mod respelling;
 mod review;
 mod roster;
+pub mod runs;
 mod scan;
 pub mod secret;
 pub mod sheet;

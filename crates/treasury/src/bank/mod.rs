@@ -36,7 +36,7 @@ pub use self::fund::Fund;
 pub use self::payout::Payout;
 pub use self::put_back::put_back;
 pub use self::record::{Entry, Header, Record};
-pub use self::records::Records;
+pub use self::records::{Records, UNFINISHED};
 pub use self::reference::{FileId, Reference};
 pub use self::report::{BadReport, MAX_REPORT_BYTES, Report};
 pub use self::returns::{Returned, Returns};

@@ -21,7 +21,7 @@ const RECORD: &str = "record";
 const WRITTEN: &str = "written";
 const APPROVED: &str = "approved";
 /// How the name of a file begins until it is whole. What a crash leaves has accounts, so it is not hidden.
-const UNFINISHED: &str = "unfinished-bank-file-";
+pub const UNFINISHED: &str = "unfinished-bank-file-";
 
 /// The records of one treasury.
 #[derive(Debug, Clone)]

@@ -6,9 +6,9 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use marrowgate_treasury::pain001::BankAccount;
+use marrowgate_treasury::runs::{Found, Past};
 use marrowgate_treasury::{CashOut, CashOutStage, Change, Error, Member, Reader, likeness};
 
-use super::bank_past::{Found, Past};
 use super::bank_payees::{NewPayee, NewPayees};
 
 /// What is known, apart from the file, of whom each id means.

@@ -12,7 +12,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::api::Level;
+use marrowgate_treasury::bank::UNFINISHED;
 use marrowgate_treasury::pain001::{BankAccount, BankFile, Version};
+use marrowgate_treasury::runs::{Instruction, Past, Reclosing, Record, folder_of};
 use marrowgate_treasury::sheet::bank_details;
 use marrowgate_treasury::{
     BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, Traced, is_put_back,
@@ -20,10 +22,8 @@ use marrowgate_treasury::{
 use marrowgate_types::{Call, Timestamp};
 
 use super::bank_doubts::Evidence;
-use super::bank_lost::Reclosing;
-use super::bank_past::Past;
+use super::bank_lost;
 use super::bank_payees::{self, Code, NewPayees};
-use super::bank_record::{Instruction, Record, UNFINISHED, folder_of};
 use super::desk::{Desk, SendArgs, await_what_was_read};
 use super::notes::Notes;
 use super::{cash_out, table_file};
@@ -176,7 +176,8 @@ impl Export {
                 );
             }
         }
-        Past::read(&desk.books, &self.details, &verdicts, |ids| self.accounts_of(ids)).await
+        let chain = (&desk.books.reader, desk.books.params.decimals);
+        Past::read(chain, &self.details, &verdicts, |ids| self.accounts_of(ids)).await
     }
 
     fn headings(&self) -> [Option<&str>; 4] {
@@ -400,8 +401,8 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let unseen = waiting.extract_if(.., |it| it.0.number > seen).count();
     let next_currency = keep_one_currency(&mut waiting);
     let past = args.past(&desk).await?;
-    past.require_sure(&desk.books)?;
-    let reclosing = past.reclosing(&desk.books, &args.id)?;
+    bank_lost::require_sure(&past, &desk.books)?;
+    let reclosing = past.reclosing(desk.treasury, &args.id)?;
     if !reclosing.runs.is_empty() {
         return put_back(&args, &desk, past, reclosing).await;
     }
@@ -433,8 +434,8 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let mut notes = Notes::default();
     notes.add("run", &*run.id).add("without_details", matched.missing.len());
     add_cancels(&args, &desk, matched.missing.iter().map(|it| &it.0), &mut notes);
-    past.describe_lost(&desk.books, &args.id, &mut notes).await?;
-    past.mention_losses(&mut notes);
+    bank_lost::describe_lost(&past, &desk.books, &args.id, &mut notes).await?;
+    bank_lost::mention_losses(&past, &mut notes);
     if let Some(currency) = next_currency.filter(|_| is_new) {
         notes.add(
             "still_waiting",
@@ -567,7 +568,7 @@ async fn put_back(
         // A member's cancel may have been ahead of the closing in the fund's line.
         past = args.past(desk).await?;
         // So may requests of this run, which waited when the backup was made.
-        if let Ok(more) = past.reclosing(&desk.books, &args.id)
+        if let Ok(more) = past.reclosing(desk.treasury, &args.id)
             && !more.runs.is_empty()
         {
             close(desk, &more.runs, more.to_cancel.iter()).await?;
@@ -578,7 +579,7 @@ async fn put_back(
     await_what_was_read(&desk.session, desk.books.client.height()).await?;
     let mut notes = Notes::default();
     notes.add("run", &*args.id).add("put_back", first.is_some());
-    past.describe_lost(&desk.books, &args.id, &mut notes).await?;
+    bank_lost::describe_lost(&past, &desk.books, &args.id, &mut notes).await?;
     add_cancels(args, desk, to_cancel.iter(), &mut notes);
     notes.text.add("file", "none was written, since the bank has had it");
     notes.print(desk.global)

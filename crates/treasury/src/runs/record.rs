@@ -17,17 +17,17 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use marrowgate_treasury::pain001::BankAccount;
-use marrowgate_treasury::{BankRun, CashOut, Digest, Request, seal_of};
 use marrowgate_types::{Address, Amount, Hash};
 use serde::{Deserialize, Serialize};
 
-/// How the name of a file begins until it is whole. What a crash leaves has bank details, so it is not hidden.
-pub(super) const UNFINISHED: &str = "unfinished-bank-file-";
+use super::{Result, RunError};
+use crate::bank::UNFINISHED;
+use crate::pain001::BankAccount;
+use crate::{BankRun, CashOut, Digest, Request, seal_of};
 
+/// Whom a run pays, from which account, and when.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Record {
+pub struct Record {
     /// Random, so that nobody can test a guess of an account against the seal.
     /// Release 0.4.0 must not read a later record, since it would give the file another message id.
     #[serde(alias = "secret")]
@@ -59,11 +59,13 @@ struct Origin {
 
 /// By what a request is known again, whatever its number.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Marks {
-    pub(super) address: Address,
-    pub(super) amount: Amount,
+pub struct Marks {
+    /// Who paid.
+    pub address: Address,
+    /// How much.
+    pub amount: Amount,
     pub(super) time_ms: u64,
-    /// The time and the nonce of its [`Stamp`](marrowgate_treasury::Stamp).
+    /// The time and the nonce of its [`Stamp`](crate::Stamp).
     pub(super) stamp: Option<(u64, u64)>,
 }
 
@@ -76,24 +78,25 @@ impl Marks {
 
 /// From which account a run is paid, and when.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub(super) struct Instruction {
+pub struct Instruction {
     /// The name, the IBAN and the BIC.
-    pub(super) payer: [String; 3],
-    pub(super) day: Option<String>,
+    pub payer: [String; 3],
+    /// The day on which the bank should pay, if not that of the run.
+    pub day: Option<String>,
     /// The street, the postcode, the town and the country.
-    pub(super) address: Option<[String; 4]>,
+    pub address: Option<[String; 4]>,
 }
 
 impl Record {
     /// Saves the draft for these `payments` beside the file of `details`, and gives `run` its seal.
-    pub(super) fn save(
+    pub fn save(
         details: &Path,
         treasury: Address,
         run: &mut BankRun,
         reuses_numbers: bool,
         instruction: Instruction,
         payments: &[(&Request, &BankAccount)],
-    ) -> anyhow::Result<()> {
+    ) -> Result<()> {
         let payees =
             payments.iter().map(|(it, to)| (it.cash_out.number, to.parts().map(String::from)));
         let mut salt = Hash([0; 32]);
@@ -109,7 +112,7 @@ impl Record {
         });
         let record =
             Self { salt, instruction, payees: payees.collect(), origin, dropped: BTreeSet::new() };
-        let bytes = serde_json::to_vec(&record)?;
+        let bytes = serde_json::to_vec(&record).map_err(io::Error::from)?;
         run.seal = seal_of(&bytes, reuses_numbers);
         let (folder, path) = (folder_of(details), draft_of(details, run));
         // One that is cut short needs no temporary name, since no run gets its seal.
@@ -119,15 +122,11 @@ impl Record {
             file.sync_all()?;
             File::open(folder)?.sync_all()
         };
-        write().with_context(|| format!("nothing was sent: cannot write {}", path.display()))
+        write().map_err(|error| RunError::DraftUnwritten(path.clone(), error))
     }
 
     /// Copies the draft of a final `run`, if there is one, to its lasting name. Its file has these `payments`.
-    pub(super) fn keep(
-        details: &Path,
-        run: &BankRun,
-        payments: &[(CashOut, BankAccount)],
-    ) -> anyhow::Result<()> {
+    pub fn keep(details: &Path, run: &BankRun, payments: &[(CashOut, BankAccount)]) -> Result<()> {
         let (folder, draft, path) =
             (folder_of(details), draft_of(details, run), path_of(details, run));
         let mut dropped = BTreeSet::from_iter(Self::load(details, run)?.payees.into_keys());
@@ -145,72 +144,65 @@ impl Record {
         };
         match write() {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            written => written.with_context(|| format!("cannot write {}", path.display())),
+            written => written.map_err(|error| RunError::Unwritten(path, error)),
         }
     }
 
     /// Notes that the file of `run` has been written.
-    pub(super) fn remove_draft(details: &Path, run: &BankRun) -> io::Result<()> {
+    pub fn remove_draft(details: &Path, run: &BankRun) -> io::Result<()> {
         let removed = fs::remove_file(draft_of(details, run));
         removed
             .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 
     /// The record in a file, and its seal.
-    pub(super) fn read(path: &Path) -> anyhow::Result<(Self, Digest)> {
+    pub(super) fn read(path: &Path) -> Result<(Self, Digest)> {
         let text = fs::read_to_string(path)?;
         let (sealed, dropped) = text.split_once('\n').unwrap_or((&text, "[]"));
-        let record: Self = serde_json::from_str(sealed).context("it has been changed")?;
-        let dropped = serde_json::from_str(dropped).context("it has been changed")?;
+        let changed = |error| RunError::Changed(Some(error));
+        let record: Self = serde_json::from_str(sealed).map_err(changed)?;
+        let dropped = serde_json::from_str(dropped).map_err(changed)?;
         let seal =
             seal_of(sealed.as_bytes(), record.origin.as_ref().is_some_and(|it| it.reuses_numbers));
         let is_as_named = name_parts(path).is_some_and(|(_, start)| seal.starts_with(&start));
-        ensure!(is_as_named, "it has been changed");
-        Ok((Self { dropped, ..record }, seal))
+        is_as_named.then_some((Self { dropped, ..record }, seal)).ok_or(RunError::Changed(None))
     }
 
-    pub(super) fn load(details: &Path, run: &BankRun) -> anyhow::Result<Self> {
+    /// That of a closed `run`, from beside the file of `details`.
+    pub fn load(details: &Path, run: &BankRun) -> Result<Self> {
         let path = path_of(details, run);
         let read = || {
             // In this order, since another command may rename the draft meanwhile.
             let (record, seal) =
                 Self::read(&draft_of(details, run)).or_else(|_| Self::read(&path))?;
-            ensure!(seal == run.seal, "it has been changed");
-            Ok(record)
+            (seal == run.seal).then_some(record).ok_or(RunError::Changed(None))
         };
-        read().with_context(|| {
-            format!(
-                "this run is closed, and only its record says whom it pays. Copy that from beside the \
-                 bank details of whoever closed it. Cannot use {}",
-                path.display()
-            )
-        })
+        read().map_err(|error| RunError::NoRecord(path.clone(), error.into()))
     }
 
-    pub(super) fn require(&self, instruction: &Instruction) -> anyhow::Result<()> {
+    /// Fails unless the run was closed with this `instruction`.
+    pub fn require(&self, instruction: &Instruction) -> Result<()> {
         let Instruction { payer: [name, iban, bic], day, address } = &self.instruction;
         let address =
             address.as_ref().map_or("no postal address".into(), |it| format!("the address {it:?}"));
         let bic = if bic.is_empty() { "no --bic".into() } else { format!("--bic {bic}") };
         let day = day.as_ref().map_or("no --date".into(), |day| format!("--date {day}"));
-        ensure!(
-            self.instruction == *instruction,
-            "this run was closed with --payer {name:?}, --iban {iban}, {bic}, {address} and {day}. Give the \
-             same, since a bank might pay a file that differs a second time"
-        );
-        Ok(())
+        let options = format!("--payer {name:?}, --iban {iban}, {bic}, {address} and {day}");
+        (self.instruction == *instruction).then_some(()).ok_or(RunError::OtherInstruction(options))
     }
 
-    pub(super) fn treasury(&self) -> Option<Address> {
+    /// Whose it is. A record of 0.4.0 does not say.
+    pub fn treasury(&self) -> Option<Address> {
         self.origin.as_ref().map(|it| it.treasury)
     }
 
-    pub(super) fn spells_all(&self) -> bool {
+    /// Whether its file spells every name in basic letters.
+    pub fn spells_all(&self) -> bool {
         self.origin.as_ref().is_some_and(|it| it.spells_all)
     }
 
     /// What tells `run` from others in its file. After a restore, another may have the same numbers.
-    pub(super) fn key(&self, run: &BankRun) -> String {
+    pub fn key(&self, run: &BankRun) -> String {
         self.origin.as_ref().map_or(run.first.to_string(), |_| hex::encode_upper(&run.seal[..8]))
     }
 
@@ -226,7 +218,7 @@ impl Record {
     }
 
     /// Those of the request that had this number. A record of 0.4.0 has none.
-    pub(super) fn marks(&self, number: u64) -> Option<Marks> {
+    pub fn marks(&self, number: u64) -> Option<Marks> {
         self.origin.as_ref()?.requests.get(&number).copied()
     }
 
@@ -235,9 +227,9 @@ impl Record {
         self.payees.get(&number)
     }
 
-    pub(super) fn payee(&self, number: u64) -> anyhow::Result<BankAccount> {
-        let lacking = || format!("the run's record has no payee for cash-out {number}");
-        let [name, iban, bic] = self.paid_to(number).with_context(lacking)?;
+    /// The account at which the cash-out with this `number` is paid.
+    pub fn payee(&self, number: u64) -> Result<BankAccount> {
+        let [name, iban, bic] = self.paid_to(number).ok_or(RunError::NoPayee(number))?;
         Ok(BankAccount::new(name, iban, bic)?)
     }
 }
@@ -261,6 +253,7 @@ pub(super) fn is_draft(path: &Path) -> bool {
     path.extension().is_some_and(|it| it == "draft")
 }
 
-pub(super) fn folder_of(file: &Path) -> &Path {
+/// The folder in which a `file` lies.
+pub fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."))
 }

@@ -9,47 +9,54 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, ensure};
-use marrowgate_treasury::pain001::{BankAccount, Written};
-use marrowgate_treasury::{
-    BankRun, CashOut, CashOutStage, Request, Treasury, likeness, put_back_seal, run_of,
+use super::likeness::{Known, Likeness, MOST_SHIFT};
+use super::record::{Record, draft_of, folder_of, is_draft, name_parts};
+use super::{Result, RunError};
+use crate::pain001::{BankAccount, Written};
+use crate::{
+    BankRun, CashOut, CashOutStage, Error, Reader, Request, Treasury, likeness, put_back_seal,
+    run_of,
 };
 
-use super::bank_likeness::{Known, Likeness, MOST_SHIFT};
-use super::bank_record::{Record, draft_of, folder_of, is_draft, name_parts};
-use super::books::Books;
-
-pub(super) struct Past {
-    pub(super) runs: Vec<BankRun>,
+/// What the chain and the records say of all runs so far.
+pub struct Past {
+    /// Those that the chain has.
+    pub runs: Vec<BankRun>,
     /// In the order of their numbers, which begin with 1.
-    pub(super) requests: Vec<Request>,
+    pub requests: Vec<Request>,
     /// In the order of their first numbers.
-    pub(super) files: Vec<Filed>,
+    pub files: Vec<Filed>,
     /// The waiting requests that a file of 0.4.0 may have paid, but to another account than the details
     /// give them. Each number has the index of that file.
-    pub(super) strays: BTreeMap<u64, usize>,
+    pub strays: BTreeMap<u64, usize>,
 }
 
 /// A run as its record has it.
-pub(super) struct Filed {
-    pub(super) path: PathBuf,
-    pub(super) run: BankRun,
-    pub(super) record: Record,
+pub struct Filed {
+    /// Where the record lies.
+    pub path: PathBuf,
+    /// Its time is unknown.
+    pub run: BankRun,
+    /// Whom it pays.
+    pub record: Record,
     /// Whether a file is known to have just these payments. Release 0.4.0 also left records of failed exports.
-    pub(super) is_proven: bool,
-    pub(super) payments: Vec<Payment>,
+    pub is_proven: bool,
+    /// One for each request that it paid.
+    pub payments: Vec<Payment>,
 }
 
-pub(super) struct Payment {
+/// A request that a file has paid.
+pub struct Payment {
     /// Its number in the file.
-    pub(super) number: u64,
+    pub number: u64,
     known: Known,
-    pub(super) found: Found,
+    /// What has become of it.
+    pub found: Found,
 }
 
 /// What has become of a paid request, with the number that it has now.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Found {
+pub enum Found {
     /// It is in its run, or has been put back.
     Closed(u64),
     /// It waits as if it were unpaid.
@@ -62,33 +69,33 @@ pub(super) enum Found {
 
 impl Past {
     /// `verdicts` has the treasurer's word on whether some requests were paid. It counts only for unsure ones.
-    pub(super) async fn read(
-        books: &Books,
+    pub async fn read<E: From<Error> + From<RunError>>(
+        (reader, decimals): (&Reader, u8),
         details: &Path,
         verdicts: &HashMap<u64, bool>,
-        accounts_of: impl FnOnce(&HashSet<&str>) -> anyhow::Result<HashMap<String, BankAccount>>,
-    ) -> anyhow::Result<Self> {
+        accounts_of: impl FnOnce(&HashSet<&str>) -> Result<HashMap<String, BankAccount>, E>,
+    ) -> Result<Self, E> {
         // Listed first, so that a run which is closed meanwhile is not taken for lost.
         let folder = folder_of(details);
         let mut paths: Vec<_> = fs::read_dir(folder)
             .and_then(|entries| entries.map(|it| Ok(it?.path())).collect())
-            .with_context(|| format!("cannot look for earlier runs in {}", folder.display()))?;
+            .map_err(|error| RunError::Unlisted(folder.into(), error))?;
         paths.sort();
-        let runs = books.reader.bank_runs().await?;
-        let files = read_records(books, &paths, &runs)?;
-        let requests = books.reader.requests(&runs).await?;
+        let runs = reader.bank_runs().await?;
+        let files = read_records((reader.treasury(), decimals), &paths, &runs)?;
+        let requests = reader.requests(&runs).await?;
         let mut past = Self { requests, runs, files, strays: BTreeMap::new() };
-        let accounts = past.accounts(books.reader.treasury(), accounts_of)?;
+        let accounts = past.accounts(reader.treasury(), accounts_of)?;
         past.compare(verdicts, &accounts);
         Ok(past)
     }
 
     /// By its number, the account in the details of each request that a lost run of 0.4.0 may have paid.
-    fn accounts(
+    fn accounts<E>(
         &self,
         treasury: Treasury,
-        accounts_of: impl FnOnce(&HashSet<&str>) -> anyhow::Result<HashMap<String, BankAccount>>,
-    ) -> anyhow::Result<HashMap<u64, BankAccount>> {
+        accounts_of: impl FnOnce(&HashSet<&str>) -> Result<HashMap<String, BankAccount>, E>,
+    ) -> Result<HashMap<u64, BankAccount>, E> {
         let mut names = HashMap::new();
         for (_, payment) in self.payments().filter(|it| it.1.known.lacks_member()) {
             for CashOut { number, member, .. } in payment.may_be(&self.requests) {
@@ -105,12 +112,13 @@ impl Past {
         Ok(names.iter().filter_map(|(&number, names)| Some((number, row(names)?))).collect())
     }
 
-    pub(super) fn request(&self, number: u64) -> Option<&Request> {
+    /// The one that now has this `number`.
+    pub fn request(&self, number: u64) -> Option<&Request> {
         numbered(&self.requests, number)
     }
 
     /// These payments with all that is stored of their requests, unless one of those has changed.
-    pub(super) fn as_stored<'a>(
+    pub fn as_stored<'a>(
         &'a self,
         payments: &'a [(CashOut, BankAccount)],
     ) -> Option<Vec<(&'a Request, &'a BankAccount)>> {
@@ -122,7 +130,7 @@ impl Past {
     }
 
     /// Fails if an export from beside these `details` has closed a run, and stopped before its file was there.
-    pub(super) fn require_written(&self, details: &Path) -> anyhow::Result<()> {
+    pub fn require_written(&self, details: &Path) -> Result<()> {
         let is_exported = |payment: &Payment| {
             matches!(payment.found, Found::Closed(number)
                 if self.request(number).is_some_and(|it| it.cash_out.stage == CashOutStage::Exported))
@@ -130,24 +138,20 @@ impl Past {
         for Filed { run, payments, .. } in &self.files {
             let (draft, id) = (draft_of(details, run), &run.id);
             let is_closed = self.runs.iter().any(|it| it.seal == run.seal);
-            ensure!(
-                !(is_closed && payments.iter().any(is_exported) && draft.try_exists()?),
-                "nothing was sent: the run {id:?} is closed, but its export stopped, so its members may be \
-                 in no file.\n\
-                 - If the bank has had no file of that run, first export again with --id {id}.\n\
-                 - If it has, rename {} so that it ends in .json. If that name is taken, delete it.",
-                draft.display()
-            );
+            if is_closed && payments.iter().any(is_exported) && draft.try_exists()? {
+                return Err(RunError::Stopped(id.clone(), draft));
+            }
         }
         Ok(())
     }
 
     /// The highest number that any file may have had.
-    pub(super) fn last_filed(&self) -> u64 {
+    pub fn last_filed(&self) -> u64 {
         self.files.iter().map(|it| it.run.last).max().unwrap_or(0)
     }
 
-    pub(super) fn payments(&self) -> impl Iterator<Item = (&Filed, &Payment)> {
+    /// Those of every file.
+    pub fn payments(&self) -> impl Iterator<Item = (&Filed, &Payment)> {
         self.files.iter().flat_map(|file| file.payments.iter().map(move |it| (file, it)))
     }
 
@@ -301,7 +305,11 @@ fn numbered(requests: &[Request], number: u64) -> Option<&Request> {
     requests.binary_search_by_key(&number, |it| it.cash_out.number).ok().map(|at| &requests[at])
 }
 
-fn read_records(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> anyhow::Result<Vec<Filed>> {
+fn read_records(
+    (treasury, decimals): (Treasury, u8),
+    paths: &[PathBuf],
+    runs: &[BankRun],
+) -> Result<Vec<Filed>> {
     let (mut files, mut old_files) = (Vec::new(), None);
     for path in paths {
         let Some((id, start)) = name_parts(path) else { continue };
@@ -312,8 +320,9 @@ fn read_records(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> anyhow::R
         // Another command may have given a draft its lasting name.
         let read = Record::read(path)
             .or_else(|error| Record::read(&path.with_extension("json")).or(Err(error)));
-        let (record, seal) = read.with_context(|| format!("cannot use {}", path.display()))?;
-        if record.treasury().is_some_and(|it| it != books.reader.treasury().fund) {
+        let (record, seal) =
+            read.map_err(|error| RunError::Unusable(path.clone(), error.into()))?;
+        if record.treasury().is_some_and(|it| it != treasury.fund) {
             continue;
         }
         let is_closed = runs.iter().any(|it| it.seal == seal);
@@ -328,7 +337,8 @@ fn read_records(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> anyhow::R
         let ((mut first, last), mut is_proven) =
             (record.numbers(), record.treasury().is_some() && !is_draft(path));
         if record.treasury().is_none() && !is_closed {
-            let old_files = old_files.get_or_insert_with(|| lost_old_files(books, paths, runs));
+            let old_files =
+                old_files.get_or_insert_with(|| lost_old_files((treasury, decimals), paths, runs));
             let pays = |(number, _, iban): &(u64, _, String)| {
                 record.payee(*number).is_ok_and(|it| it.parts()[1] == iban)
             };
@@ -349,14 +359,12 @@ fn read_records(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> anyhow::R
 }
 
 /// The files for the bank that 0.4.0 wrote for runs which the chain lacks.
-fn lost_old_files(books: &Books, paths: &[PathBuf], runs: &[BankRun]) -> Vec<Written> {
-    let read = |path| {
-        Written::read(
-            &fs::read_to_string(path).ok()?,
-            books.reader.treasury(),
-            books.params.decimals,
-        )
-    };
+fn lost_old_files(
+    (treasury, decimals): (Treasury, u8),
+    paths: &[PathBuf],
+    runs: &[BankRun],
+) -> Vec<Written> {
+    let read = |path| Written::read(&fs::read_to_string(path).ok()?, treasury, decimals);
     let is_lost = |file: &Written| {
         runs.iter().all(|it| (it.first, it.time_ms / 1_000) != (file.first, file.closed_s))
     };

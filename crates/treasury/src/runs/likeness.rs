@@ -4,10 +4,10 @@
 //! waited in line when the backup was made runs a second time, so its time and even its number may differ.
 //! Only its stamp is sure to be the same, and the fund of 0.4.0 gives none.
 
-use marrowgate_treasury::Request;
 use marrowgate_types::Amount;
 
-use super::bank_record::Marks;
+use super::Marks;
+use crate::Request;
 
 /// How far the number of a request without a stamp is thought to shift when it runs again. It shifts only for
 /// each one ahead of it that is cancelled, and for each officer's that passes it.
@@ -83,11 +83,11 @@ impl Known {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_treasury::{CashOut, CashOutStage, Stamp};
     use marrowgate_types::Address;
 
     use super::Likeness::{Other, Same, Unsure};
     use super::*;
+    use crate::{CashOut, CashOutStage, Stamp};
 
     fn request(number: u64, time_ms: u64, held_ms: Option<u64>) -> Request {
         let (member, currency, stage) = ("ada".into(), "EUR".into(), CashOutStage::Asked);
