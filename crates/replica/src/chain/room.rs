@@ -15,6 +15,8 @@ use crate::peers::Peers;
 /// The part of a slot that all work on a block may take, in percent. The rest is for the proposal's trip,
 /// and for catching up.
 const SHARE_PERCENT: u64 = 70;
+/// A producer that is this many blocks behind begins to lower the [capacity](super::capacity), if finality needs it.
+const LAGGING_BLOCKS: u64 = 3;
 /// An unchanged report is repeated this often, in case it was lost.
 const REPEAT_MS: u64 = 30_000;
 
@@ -97,19 +99,27 @@ impl Chain {
         let others = peers.links.iter().filter(|(peer, link)| {
             peer.producer().is_some() && link.is_heard(io.params, io.uptime_ms)
         });
+        let heights = others.clone().map(|(_, link)| link.status.confirmed);
+        let mut heights = Vec::from_iter(heights.chain([self.confirmed().block.height]));
+        heights.sort_unstable_by(|a, b| b.cmp(a));
+        let quorums = [io.committee.final_quorum(), io.committee.majority()];
+        let needed = heights.get(quorums[0] - 1);
+        let quorum_lags = needed.is_some_and(|it| it.0 + LAGGING_BLOCKS <= self.target_height().0);
         let rooms = others.filter_map(|(_, link)| link.room).chain([self.room(io)?]).collect();
-        Some(shared_room(rooms, [io.committee.final_quorum(), io.committee.majority()]))
+        Some(shared_room(rooms, quorums, quorum_lags))
     }
 }
 
 /// What all have room for but the slowest tenth, as far as the first of the `quorums` that they make up
 /// can spare those. It is at least a quarter of what most have, so a minority that lies or cannot keep
-/// up slows long work, and does not stop it.
-fn shared_room(mut rooms: Vec<u8>, quorums: [usize; 2]) -> u8 {
+/// up slows long work, and does not stop it. That does not hold while the final `quorum_lags`: extensions would
+/// keep its slowest behind, and blocks would be made smaller for it.
+fn shared_room(mut rooms: Vec<u8>, quorums: [usize; 2], quorum_lags: bool) -> u8 {
     rooms.sort_unstable();
     let room = |rank: usize| rooms[rank].min(MAX_EXTENSIONS);
     let spared = quorums.iter().find_map(|&quorum| rooms.len().checked_sub(quorum)).unwrap_or(0);
-    room(spared.min(rooms.len() / 10)).max(room(rooms.len() / 2).div_ceil(4))
+    let least = if quorum_lags { 0 } else { room(rooms.len() / 2).div_ceil(4) };
+    room(spared.min(rooms.len() / 10)).max(least)
 }
 
 #[cfg(test)]
@@ -134,7 +144,7 @@ mod tests {
 
     fn plan_among(heard: usize, some: &[u8], rest: u8, quorums: [usize; 2]) -> u8 {
         let rooms = some.iter().copied().chain(std::iter::repeat(rest));
-        shared_room(rooms.take(heard).collect(), quorums)
+        shared_room(rooms.take(heard).collect(), quorums, false)
     }
 
     #[test]

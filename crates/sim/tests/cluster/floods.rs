@@ -232,6 +232,28 @@ fn leaders_name_the_planned_extensions_and_a_slow_producer_without_clients_keeps
 }
 
 #[test]
+fn extensions_go_on_at_the_pace_of_a_very_slow_producer_that_finality_needs() {
+    let mut net = Net::with(7, 0, |params, _| params.block_time_ms = 200);
+    let slow = net.deploy_loop(Units(2_000));
+    net.run_slots(2);
+    (5..7).for_each(|at| net.kill(at));
+    net.nodes.iter_mut().for_each(|node| node.processor = Processor::SMALL);
+    net.nodes[0].processor.unit_ns *= 12;
+    let flood: Vec<_> = (0..1_000).map(|_| net.sign(slow.clone())).collect();
+    assert!(net.submit(1, flood).iter().all(Result::is_ok));
+    let lags = Vec::from_iter((0..40).map(|_| {
+        net.run_slots(1);
+        net.confirmed_height(1).saturating_sub(net.confirmed_height(0))
+    }));
+    let extensions = Vec::from_iter(net.updates(1).iter().filter_map(|update| match update {
+        Update::Confirmed(logged) => Some(logged.block.extensions),
+        _ => None,
+    }));
+    assert!(lags[10..].contains(&0), "{lags:?}");
+    assert!(extensions[20..].iter().any(|&count| count > 0), "{extensions:?}");
+}
+
+#[test]
 fn the_chain_waits_for_voters_that_return_from_a_long_stall_and_hardly_outrun_it() {
     let mut net = Net::with(5, 0, |_, settings| settings.sync_gap_blocks = 10_000);
     net.run_slots(4);
