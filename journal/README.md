@@ -205,6 +205,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since 0.4.0 cost in speed? |
 | [longer-checks](longer-checks.md) | What did the planted bugs and the fuzzers show before 0.5.0? |
 | [pinning-rules-5](pinning-rules-5.md) | What keeps rules 5 from changing, and which open bugs are now part of them? |
+| [pinning-rules-6](pinning-rules-6.md) | What keeps rules 6 from changing, and what do their recordings miss? |
 | [earlier-promises](earlier-promises.md) | Which promises of 0.2.0 and 0.3.0 still hold, after 0.4.0 dropped them from the manual? |
 | [refunds-in-doubt](refunds-in-doubt.md) | Why can no rule tell whose a cash-out is after a mistaken import? |
 | [against-the-releases](against-the-releases.md) | What did 0.4.0 make slower or larger at 400,000 members? |

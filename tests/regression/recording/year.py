@@ -1,4 +1,4 @@
-"""A cooperative's year that uses every action of rules 5. It ends amid a dividend, with calls waiting.
+"""A cooperative's year that has a restart of the chain. It ends amid a dividend, with calls waiting.
 
 It leaves both kinds of backup in the folder that it is given, with the keys and what must come of the open
 calls. Run it by chain.py.
@@ -18,19 +18,26 @@ from harness.coop import Coop, file
 from harness.modules import SPIN, module, section
 from harness.operating import await_backup, change, name_place, seat
 from harness.operators import Operators
+from harness.runbook import restart
 from harness.signing import COIN, Account, call, cancel, top_up, transfer
 from harness.statements import confirmed
 
-MEMBERS, folder = 3_000, Path(sys.argv[1]).resolve()
+MEMBERS, folder = 1_500, Path(sys.argv[1]).resolve()
+PAYER = ("--payer", "Co-op", "--iban", "DE89370400440532013000")
+DETAILS = file(
+    "details.csv", "member,name,iban\n1001,Ada,NL91ABNA0417164300\n1002,Ben,DE02120300000000202051\n"
+)
+os.environ["MARROWGATE_RECORDS"] = str(WORK / "records")
 # The blocks are dated in the past, or a restored node would wait for them.
 os.environ["LD_PRELOAD"] = str(next(Path("/usr/lib").rglob("libfaketime.so.1")))
 os.environ.update(FAKETIME="-7y", FAKETIME_DONT_FAKE_MONOTONIC="1")
 net = Operators(
-    1, 1, "200ms", sets=["block_units=500", "max_live=10"], settings=["chain.archive=true"], start=False
+    1, 1, "2s", sets=["block_units=500", "max_live=10"], settings=["chain.archive=true"], start=False
 )
-name_place(net, 1, WORK / "continuous", state_blocks=128)
+name_place(net, 1, WORK / "continuous", state_blocks=256)
 net.up()
 coop = Coop(MEMBERS, net)
+change(net, [0], "--set", "block_time_ms=200")
 ann, bob, cat = (net.officer() for _ in range(3))
 
 
@@ -63,6 +70,8 @@ def motions() -> None:
     both("allowance", "0.5", "--period", "1day")
     both("void", 1006)
     both("take-back", 1005)
+    both("take-back", "--sponsor")
+    coop.do("sponsor", 100)
     both("replace-key", 1004, someone("heir"))
     both("replace-key", 1003, someone("fraud"))
     for verb in ("object", "withdraw-objection"):
@@ -81,12 +90,52 @@ def payments() -> None:
     both("bank offer", "--currency", "EUR")
     for key, account in members[:2]:
         coop.do("cash-out", 20, "--account", account, key=key)
-    details = "member,name,iban\n1001,Ada,NL91ABNA0417164300\n1002,Ben,DE02120300000000202051\n"
-    terms = ("--id", "may", "--out", WORK / "run.xml", "--payer", "Co-op", "--iban", "DE89370400440532013000")
-    export = coop.words("bank export", file("details.csv", details), *terms, "--key", ann[0])
+    export = coop.words(
+        "bank export", DETAILS, "--id", "may", "--out", WORK / "run.xml", *PAYER, "--key", ann[0]
+    )
     net.json(*confirmed(net, *export))
     reference = capture(r"([0-9A-F]{8}-\d+)", net.attempt(*coop.words("bank list")).stdout)
     both("bank return", reference, "--id", "returns")
+
+
+def pots_and_the_bank() -> None:
+    both("pot add", "tax", 5, "--id", "owed")
+    both("pot release", "equity", 1, "--id", "freed")
+    both("withdraw", someone("tax office"), 20, "--from", "tax", "--id", "tax-q1")
+    rows = file("prizes.csv", "member,amount\n1001,30\n1002,40\n1003,50\n")
+    by_bank = ("--bank", DETAILS, "--bank-rows", 2, *PAYER, "--new", 2)
+    made = coop.do("pay", rows, "--id", "prizes", "--rows", 3, "--total", 120, *by_bank, key=ann[0])
+    coop.do("approve", made["proposal"], "--new", 2, key=bob[0])
+    coop.do("bank files", "--id", "prizes", "--out", WORK / "files", key=ann[0])
+    (sent,) = (WORK / "files").glob("*.xml")
+    reference = capture(r"<EndToEndId>(.*?)<", sent.read_text())
+    both("bank return", reference, "--of", "prizes", "--rows", 1, "--total", 30, "--id", "unpaid")
+    both("withdraw", someone("issuer"), 40, "--from", "prizes", "--id", "settled")
+
+
+def the_register() -> None:
+    coop.do("record-date", "--id", "spring", key=ann[0])
+    both("rename", 1010, "A1010")
+    both("rekey", 1011, someone("new key"))
+    both("correct", 1012, someone("right key"))
+    both("move-shares", 1013, 1014, 5, "--id", "form-3")
+    both("dividend", 300, "--id", "spring", "--record", "spring")
+    both("move-shares", 1014, 1013, 5, "--id", "form-4")
+
+
+def a_secret_ballot() -> None:
+    trustees, meeting = [net.user() for _ in range(3)], (coop.at, "--id", "agm")
+    both("trustees appoint", "--id", "agm", *(it[1] for it in trustees), "--threshold", 2)
+    for key, _ in trustees * 3:
+        net.json("trustee", "join", *meeting, key=key)
+    both("ballot open", "--id", "mill", "Sell the mill?", "--secret", "agm")
+    for (key, account), answer in zip(members[:2] * 2, ("yes", "yes", "no", "no"), strict=True):
+        coop.do("ballot vote", "--id", "mill", answer, "--account", account, key=key)
+    both("ballot close", "--id", "mill")
+    coop.do("ballot tally", "--id", "mill", key=ann[0])
+    for key, _ in trustees[:2]:
+        net.json("trustee", "decrypt", coop.at, "--id", "mill", key=key)
+    assert '"no" wins' in net.attempt(*coop.words("ballot show", "--id", "mill")).stdout
 
 
 def ballots() -> None:
@@ -124,9 +173,11 @@ def contracts() -> None:
         assert author.do(call(caller, "relay", method, units=400, value=9))["status"].startswith(status)
     assert author.do(call(callee, "fail", units=400))["status"] == "failed"
     assert author.do(with_memory(call(caller, "sprawl", units=10**5), 4))["status"] == "succeeded"
-    migration = upgrade(callee, old, old + section("version", b"2"), "work", 10**5)
-    ids = author.send(migration, call(caller, "relay", b"keep", units=400, value=9))
-    assert [net.ended(id)["status"] for id in ids] == ["succeeded"] * 2
+    # A callable contract's migration must fit a first run.
+    for migration, status in (("work", "failed"), ("nop", "succeeded")):
+        order = upgrade(callee, old, old + section("version", b"2"), migration, 10**5)
+        ids = author.send(order, call(caller, "relay", b"keep", units=400, value=9))
+        assert [net.ended(id)["status"] for id in ids] == [status, "succeeded"]
     for is_stopped in (False, True):
         id, endless = author.sign(call(caller, "main", units=10**5))
         author.post([(id, endless)])
@@ -158,6 +209,11 @@ time.sleep(2)
 motions()
 change(net, [0], "--set", "unit_price=2")
 payments()
+pots_and_the_bank()
+the_register()
+a_secret_ballot()
+restart(net, [0], followers=[1])
+assert net.whole(0) and net.whole(1)
 seat(net, [0], 1)
 ballots()
 contracts()
@@ -178,5 +234,7 @@ shutil.copytree(WORK / "continuous", folder / "continuous")
 net.json("backup", "--home", net.home(1), folder / "backup", api=net.api(1))
 assert [net.status(it) for it in calls] == list(states)
 shutil.copy(net.home(1) / "key.json", folder / "producer.json")
+for name in "timeline", "committee":
+    shutil.copy(net.home(1) / name, folder)
 (folder / "story.json").write_text(json.dumps({"calls": calls, "balances": due}, indent=2) + "\n")
 verdict(False, "the year is recorded")

@@ -1,4 +1,4 @@
-//! Chains and backups that releases 0.4.0 and 0.5.0 made. They must replay to the same roots and receipts.
+//! Chains and backups that releases from 0.4.0 on made. They must replay to the same roots and receipts.
 //!
 //! Never remake one to make a test pass. Most of rules 4 show a bug, which must stay in those rules.
 //! The key among them guards nothing. `docs/internals/old-data.md` says how they were made.
@@ -23,6 +23,7 @@ use crate::support::{Running, block_on, client, json, until};
 
 const CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-4-chains");
 const FIFTH_CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/rules-5-chains");
+const SIXTH_CHAINS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/rules-6-chains");
 const DATA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 
 /// A cooperative's year that a release backed up amid a dividend. The paths are under `DATA`.
@@ -37,6 +38,8 @@ const FOURTH_YEAR: Year =
     Year { backups: "format-4-year", chain: "format-4-chains/year", rules: Rules::FOURTH };
 const FIFTH_YEAR: Year =
     Year { backups: "rules-5-year", chain: "rules-5-chains/backed-up-year", rules: Rules::FIFTH };
+const SIXTH_YEAR: Year =
+    Year { backups: "rules-6-year", chain: "rules-6-chains/year", rules: Rules::SIXTH };
 
 /// What must come of the calls that were open when the year was backed up.
 #[derive(Deserialize)]
@@ -94,6 +97,11 @@ fn so_does_every_chain_that_began_on_rules_5_or_moved_to_them() {
 }
 
 #[test]
+fn so_does_every_chain_that_began_on_rules_6_or_moved_to_them() {
+    assert_eq!(replay_all(SIXTH_CHAINS, Rules::SIXTH), [Rules::FIFTH, Rules::SIXTH].into());
+}
+
+#[test]
 fn a_single_backup_of_format_4_restores_a_chain_that_ends_its_dividend_under_rules_5() {
     carry_on(&FOURTH_YEAR, "backup");
 }
@@ -113,9 +121,20 @@ fn so_does_a_continuous_backup_of_rules_5() {
     carry_on(&FIFTH_YEAR, "continuous");
 }
 
+#[test]
+fn a_single_backup_of_rules_6_restores_a_restarted_chain_that_ends_its_dividend() {
+    carry_on(&SIXTH_YEAR, "backup");
+}
+
+#[test]
+fn so_does_a_continuous_backup_of_rules_6() {
+    carry_on(&SIXTH_YEAR, "continuous");
+}
+
+/// Moves the chain to the next rules amid its dividend, if there are any.
 fn carry_on(year: &Year, backup: &str) {
     let [backups, chain] = [year.backups, year.chain].map(|it| format!("{DATA}/{it}"));
-    let next = year.rules.next();
+    let next = year.rules.next().min(Rules::CURRENT);
     let (scratch, mut claims) = (tempfile::tempdir().unwrap(), Ports::default());
     let (dir, ports) = (scratch.path(), claims.claim_many(None, 3).unwrap());
     let genesis = format!("{chain}.json");
@@ -128,12 +147,18 @@ fn carry_on(year: &Year, backup: &str) {
     let settings =
         format!("--seeds {founder} --setting api.listen={api} --setting peers.listen={peers}");
     json(dir, &format!("genesis join {genesis} --home home --hash {hash} {settings}"));
+    // From 0.6.0 on, an operator keeps these with the key.
+    for name in ["timeline", "committee"].into_iter().filter(|_| year.rules >= Rules::SIXTH) {
+        fs::copy(format!("{backups}/{name}"), dir.join("home").join(name)).unwrap();
+    }
     json(dir, &format!("backup verify {backups}/{backup}"));
     json(dir, &format!("restore --home home {backups}/{backup}"));
     let node = Running::start(dir, "node --home home --trust-disk");
     let api = format!("http://{api}");
     until("the node", || block_on(client(&api).status()).ok().filter(|it| it.ready));
-    json(dir, &format!("chain propose --rules {next} --key home/key.json --api {api}"));
+    if next > year.rules {
+        json(dir, &format!("chain propose --rules {next} --key home/key.json --api {api}"));
+    }
 
     let story: Story = read_json(format!("{backups}/story.json").as_ref());
     block_on(async {
