@@ -216,7 +216,10 @@ class Net:
         return "".join(f"\n{'':10}> {line[28:260]}" for line in self.whole_log(i).splitlines()[-lines:])
 
     def files(self, i: int, pattern: str) -> list[Path]:
-        return sorted((self.home(i) / "data").rglob(pattern))
+        while True:
+            # A running node may remove a folder while it is listed.
+            with suppress(FileNotFoundError):
+                return sorted((self.home(i) / "data").rglob(pattern))
 
     def get(self, path: str, i: int = 0) -> Any:
         return http(self.api(i) + path)[1]
