@@ -70,7 +70,7 @@ pub(super) async fn pay(
     transaction: &Transaction,
 ) {
     let nodes = known_nodes(run, senders, from);
-    let _seat = if run.scenario.load.retry_when_full {
+    let seat = if run.scenario.load.retry_when_full {
         let (seat, has_waited) = connections.seat(nodes[0]).await;
         if has_waited {
             run.record.lock().waited_for_connection += 1;
@@ -94,6 +94,8 @@ pub(super) async fn pay(
     };
     member.read(from).await;
     let end = member.send().await;
+    // Checking the answer waits for the bench to read the block, which must hold up no other member.
+    drop(seat);
     let (id, now) = (transaction.id(), run.now());
     match end {
         Ok(End::Answered(info)) => {
