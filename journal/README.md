@@ -230,7 +230,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [large-day-with-streaming](large-day-with-streaming.md) | Where does the large day stand once blocks run ahead of their proposal, and do shorter slots help? |
 | [large-day-for-0.6.0](large-day-for-0.6.0.md) | Which machines carry the large day, and where do the runs on 60 machines stand at release 0.6.0? |
 | [staying-at-a-node](staying-at-a-node.md) | How does a late payment choose its node without jamming the laggards? |
-| [waiting-for-room](waiting-for-room.md) | How does an overloaded node keep the refused from taking the time that its blocks need? |
+| [waiting-for-room](waiting-for-room.md) | How does an overloaded chain carry what its cores can, and how much of the large day's collapse was the bench's? |
 | [timed-against-0.5.0](timed-against-0.5.0.md) | What do release builds gain and lose against 0.5.0 on one machine, when they run in turn? |
 | [runs-of-the-first-release](runs-of-the-first-release.md) | What were the figures of release 0.1.0, and their methods? |
 | [runs-of-later-releases](runs-of-later-releases.md) | What were those of 0.2.0 and 0.3.0? |
