@@ -72,11 +72,18 @@ fn survival(chain: &ChainInfo) -> String {
     )
 }
 
-/// The margins leave out the `late` producers, which still vote.
-fn way_on(finality: i32, blocks: i32, late: i32) -> &'static str {
-    match (finality + late, blocks + late) {
+/// The margins count only healthy producers. These others run and can vote, so no restart is needed for them.
+const AILING: [&str; 4] = ["slow", "behind", "rebuilding", "split"];
+
+fn way_on<'a>(
+    finality: i32,
+    blocks: i32,
+    conditions: impl IntoIterator<Item = &'a str>,
+) -> &'static str {
+    let ailing = conditions.into_iter().filter(|it| AILING.contains(it)).count() as i32;
+    match (finality + ailing, blocks + ailing) {
         (0.., _) if finality < 0 => {
-            "\nFinality rests on producers that are slow or behind. Mend those, or bring others back."
+            "\nFinality rests on producers that run but are not healthy. Mend those, or bring others back."
         }
         (_, ..0) => {
             "\nNothing can go on until a majority runs. One whose key still exists can be set up anew."
@@ -125,8 +132,8 @@ impl Display for Report<'_> {
         }
         let (finality, blocks) = (self.0.margin, self.0.block_margin);
         writeln!(f, "\nMargin: {}; {}.", margin(finality, "finality"), margin(blocks, "blocks"))?;
-        let late = self.0.producers.iter().filter(|it| matches!(&*it.condition, "slow" | "behind"));
-        write!(f, "{}{}", survival(self.1), way_on(finality, blocks, late.count() as i32))
+        let conditions = self.0.producers.iter().map(|it| &*it.condition);
+        write!(f, "{}{}", survival(self.1), way_on(finality, blocks, conditions))
     }
 }
 
@@ -135,13 +142,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_producer_that_is_only_late_is_no_reason_for_a_restart() {
-        // Of four, one is dead and one slow. Of seven, two are dead and one is behind.
-        for (finality, blocks) in [(-1, -1), (-1, 0)] {
-            assert!(way_on(finality, blocks, 1).contains("slow or behind"));
+    fn a_producer_that_still_votes_is_no_reason_for_a_restart() {
+        use marrowgate_replica::Condition::{Behind, Rebuilding, Slow, Split, Unreachable};
+
+        for condition in [Slow, Behind, Rebuilding, Split] {
+            let advice = |finality, blocks| way_on(finality, blocks, [condition.name()]);
+            // Beside it, one of four is dead, or two of seven.
+            for (finality, blocks) in [(-1, -1), (-1, 0)] {
+                assert!(advice(finality, blocks).contains("Mend those"), "{condition:?}");
+            }
+            assert!(advice(-2, -1).contains("chain restart"));
+            assert_eq!(advice(0, 1), "");
         }
-        assert!(way_on(-1, -1, 0).contains("Nothing can go on"));
-        assert!(way_on(-2, -1, 1).contains("chain restart"));
-        assert_eq!(way_on(0, 1, 1), "");
+        assert!(way_on(-1, -1, [Unreachable.name()]).contains("Nothing can go on"));
     }
 }
