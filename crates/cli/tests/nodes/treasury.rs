@@ -102,11 +102,15 @@ impl Office {
         done
     }
 
-    /// Starts a command, and returns it with its transaction once the node has that.
-    fn pending(&self, key: &str, words: &str) -> (Running, TxId) {
+    fn spawn(&self, key: &str, words: &str) -> Running {
         let mut command = command(self.dir(), &self.words(key, words));
         command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = Running(command.spawn().unwrap());
+        Running(command.spawn().unwrap())
+    }
+
+    /// Starts a command, and returns it with its transaction once the node has that.
+    fn pending(&self, key: &str, words: &str) -> (Running, TxId) {
+        let mut child = self.spawn(key, words);
         let mut lines = BufReader::new(child.0.stderr.as_mut().unwrap()).lines();
         let call =
             lines.find_map(|it| it.unwrap().strip_prefix("sending transaction ")?.parse().ok());
@@ -120,11 +124,7 @@ impl Office {
         let racers = self.without_blocks(|| {
             commands.map(|(key, words)| self.pending(key, &format!("{words} --wait none")))
         });
-        racers.map(|(mut child, _)| {
-            let mut printed: Value =
-                serde_json::from_reader(child.0.stdout.take().unwrap()).unwrap();
-            serde_json::from_value(printed["id"].take()).unwrap()
-        })
+        racers.map(|(child, _)| followed_by(child))
     }
 
     /// Waits until one of two calls runs, and the other waits behind it.
@@ -166,6 +166,12 @@ impl Office {
         self.run("ann", &format!("transfer {treasury} 1000"));
         treasury
     }
+}
+
+/// The transaction that a command names at its end.
+fn followed_by(mut child: Running) -> TxId {
+    let mut printed: Value = serde_json::from_reader(child.0.stdout.take().unwrap()).unwrap();
+    serde_json::from_value(printed["id"].take()).unwrap()
 }
 
 /// Member `n` has `n + 1` shares.
@@ -321,6 +327,31 @@ fn repeats_of_a_pending_dividend_are_all_stopped_by_one_cancel() {
     office.refuses("ann", &format!("cancel {}", calls[0]), &format!("{winner} took its place"));
     office.run("ann", &format!("cancel {winner}"));
     office.assert_nothing_is_paid(treasury);
+}
+
+#[test]
+fn first_tries_that_each_propose_a_dividend_at_once_are_all_stopped_by_one_cancel() {
+    for other in ["ann", "bob"] {
+        let (office, treasury) = slow_office(3);
+        let [ann, bob] = ["ann", "bob"].map(|key| office.address(key));
+        office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 1"));
+        let dividend = format!("treasury dividend {treasury} 10 --id q1 --wait none");
+        let client = office.network.client(0);
+        let tries = office.without_blocks(|| {
+            let tries = [("ann", "0.000001"), (other, "0.000002")]
+                .map(|(key, tip)| office.spawn(key, &format!("{dividend} --tip {tip}")));
+            let node = office.network.devnet.node(0);
+            support::until("both proposals", || node.status().filter(|it| it.pending == 2));
+            tries
+        });
+        let calls = tries.map(followed_by);
+        let running = || block_on(client.computations()).unwrap().computations.pop();
+        let payout = support::until("the payout to begin", running).id;
+        let sender = block_on(client.transaction(payout)).unwrap().unwrap().sender;
+        office.run(if sender == ann { "ann" } else { "bob" }, &format!("cancel {payout}"));
+        calls.into_iter().for_each(|call| office.until(call, "failed"));
+        office.assert_nothing_is_paid(treasury);
+    }
 }
 
 #[test]

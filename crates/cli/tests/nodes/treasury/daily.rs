@@ -158,6 +158,9 @@ fn only_the_stated_totals_tell_a_joiner_from_a_total() {
     }
     office.write("day.csv", "member,shares\nm00004,2\n");
     office.refuses("ann", &stating(5, 17), "line 2: \"m00004\" would be left with 2 of their 5");
+    // A row that leaves out its last cell hides the comma that has cut its number.
+    office.write("day.csv", "member,shares,note\nm00004,1,200\n");
+    office.refuses("ann", &stating(5, 1_210), "line 2: \"m00004\" would be left with 1 of their 5");
 }
 
 #[test]
