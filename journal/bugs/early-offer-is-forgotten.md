@@ -14,4 +14,4 @@ With --control the follower is paused 2 s after they have started.
 
 **Fix.** Every node saves such a certificate as soon as it sees it, and a restored producer waits while it has one. See [offers](../offers.md).
 
-**Test.** [`recovery/staggered_restore_misses_a_follower`](../../tests/regression/cases/recovery/staggered_restore_misses_a_follower.py). In the simulator, `an_offer_outlasts_its_holder_and_a_power_cut_of_the_one_node_that_saw_it`.
+**Test.** [`recovery/staggered_restore_misses_a_follower`](../../tests/regression/cases/recovery/staggered_restore_misses_a_follower.py). It goes back by a [restart](../timelines.md), which has replaced the offers.

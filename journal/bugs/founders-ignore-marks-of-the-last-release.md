@@ -12,4 +12,4 @@ the restore. The marks show a later epoch but no roster, which is taken for "no 
 
 **Fix.** If a mark has no roster, any later epoch makes the producer wait. So a restore from before a mere change of parameters, with marks of 0.4.0, needs `--ignore-followers`.
 
-**Test.** [`recovery/founders_ignore_their_marks`](../../tests/regression/cases/recovery/founders_ignore_their_marks.py).
+**Test.** [`recovery/founders_ignore_their_marks --old`](../../tests/regression/cases/recovery/founders_ignore_their_marks.py).

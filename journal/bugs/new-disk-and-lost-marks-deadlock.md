@@ -16,4 +16,4 @@ Every disk would then hold just what it holds after a harmless power cut. A rule
 **Checked** by a model that had not written the argument. It holds: the sound producer may have been cut off before the others' last blocks, and no disk would show that.
 Doubtful disks that are a majority but no final quorum may have confirmed blocks in the same way. Fewer need no operator, as `an_empty_disk_and_lost_marks_need_no_operator_while_they_are_no_majority` shows.
 
-**Left.** The same argument applies to a final quorum of lost marks beside one sound producer that was down, and there the chain does go on. `recovery/sound_homes_without_marks_wait` demands that.
+**Later.** The same argument applies to a final quorum of lost marks beside one sound producer that was down, and there the chain went on. Since [timelines](../timelines.md), producers that lose their marks together wait for a restart. `recovery/sound_homes_without_marks_wait` demands that.

@@ -10,4 +10,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Cost.** In a long halt such a follower makes as many dials as it has seeds, every 4 to 8 heartbeats. One of its seeds must still be a restored producer.
 
-**Tests.** `tests/regression/run F293`, and `a_follower_finds_the_restored_producers_among_many_seeds_that_are_gone` in `crates/sim/tests/cluster/restored_followers.rs`.
+**Test.** `a_follower_finds_the_restored_producers_among_many_seeds_that_are_gone` in `crates/sim/tests/cluster/restored_followers.rs`.

@@ -14,4 +14,4 @@
 
 **Left,** by reading. A producer that was rebuilt on an empty disk has not gone back, and may still jump without proof.
 
-**Test.** [`recovery/restored_leaver_jumps_to_a_lost_branch`](../../tests/regression/cases/recovery/restored_leaver_jumps_to_a_lost_branch.py). With `--seed` it tests the refusal to jump.
+**Test.** [`recovery/restored_leaver_jumps_to_a_lost_branch`](../../tests/regression/cases/recovery/restored_leaver_jumps_to_a_lost_branch.py).

@@ -2,15 +2,18 @@
 
 They are given --trust-disk while the newcomers, which have those blocks, are out of reach. Their marks show
 that they have voted since. Only --may-lose-blocks lets them go on. With --control they get no --trust-disk.
+With --old the disks are lost under 0.4.0, whose marks name no roster, and this release does the restore.
 """
 
+import sys
+
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, say, verdict
+from harness.case import BINARY, CONTROL, WORK, fourth_release, say, verdict
 from harness.changing import Changing
 from harness.operating import lose_disks
 from harness.runbook import card, restart, try_assemble
 
-net, founders = Changing(2, 2), (0, 1)
+net, founders = Changing(2, 2, binary=fourth_release() if "--old" in sys.argv else BINARY), (0, 1)
 assert net.reach(5)
 net.json("backup", "--home", net.home(0), WORK / "backup")
 for i in (2, 3):
@@ -18,6 +21,7 @@ for i in (2, 3):
 height = net.json("transfer", someone("ann"), 5)["ended_height"]
 net.kill(0, 1, 2, 3)
 lose_disks(net, *founders)
+net.binary = BINARY
 for i in founders:
     net.restore(i, WORK / "backup")
     net.start(i, trust_disk=not CONTROL)
