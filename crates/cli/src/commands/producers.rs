@@ -64,7 +64,7 @@ fn survival(chain: &ChainInfo) -> String {
     let size = chain.producers.len();
     let (by_changes, by_restart) =
         (size.saturating_sub(chain.final_quorum), size.saturating_sub(1) / 2);
-    let restart = format!(", and of {by_restart} with an emergency restart");
+    let restart = format!(", and of {by_restart} with a restart of the chain");
     format!(
         "Of its {size} producers, the chain survives the loss for good of {by_changes}{}. No site or \
          operator should hold more.",

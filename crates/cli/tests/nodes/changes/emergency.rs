@@ -89,7 +89,7 @@ fn four_of_seven_restart_in_mid_payout_and_everything_that_joins_it_follows() {
     (4..7).for_each(|node| net.nodes[node] = None);
     let kept = net.until_finality_stalls(0).confirmed.unwrap();
     let advice = net.printed(&format!("producers --api {}", net.api(0)));
-    assert!(advice.contains("of 2, and of 3 with an emergency restart"), "{advice}");
+    assert!(advice.contains("of 2, and of 3 with a restart of the chain"), "{advice}");
     assert!(advice.contains("`marrowgate chain restart`"), "{advice}");
     let restart = net.restart(0..4, "--without 4 --without 5 --without 6");
     assert_eq!(restart["lossless"], true);
