@@ -5,10 +5,11 @@ set -eu
 root=$(cd "$(dirname "$0")/../.." && pwd)
 scratch=$root/target/planted
 wanted=" $* "
+missed=0
 
 # plant NAME FILE SED-SCRIPT TEST-TARGET TEST EXPECTED-FAILURE
 plant() {
-    case $wanted in "  " | *" $1 "*) ;; *) return ;; esac
+    case $wanted in "  " | *" $1 "*) ;; *) return 0 ;; esac
     rm -rf "$scratch/crates/consensus"
     mkdir -p "$scratch/crates"
     sed 's|^members = .*|members = ["crates/*"]|' "$root/Cargo.toml" >"$scratch/Cargo.toml"
@@ -18,6 +19,9 @@ plant() {
         cp -RL "$root/crates/types" "$scratch/crates"
     fi
     cp -RL "$root/crates/consensus" "$scratch/crates"
+    # The check of restarts would report a fork before the check that is named below.
+    search=crates/consensus/tests/model/search.rs
+    sed '/timelines::check_restarts/s/?/.unwrap_or_default()/' "$root/$search" >"$scratch/$search"
     source=crates/consensus/src/$2
     sed "$3" "$root/$source" >"$scratch/$source"
     if cmp -s "$root/$source" "$scratch/$source"; then
@@ -27,14 +31,14 @@ plant() {
     log=$scratch/$1.log
     cargo test --manifest-path "$scratch/Cargo.toml" --target-dir "$scratch/target" \
         -p marrowgate-consensus --test "$4" -- --include-ignored "$5" >"$log" 2>&1 || true
-    found=$(grep -m 1 -o "$6.*" "$log") || { echo "$1: NOT caught; see $log" >&2; exit 1; }
+    found=$(grep -m 1 -o "$6.*" "$log") || { echo "$1: NOT caught; see $log" >&2; missed=1; return; }
     echo "$1: caught $(grep -o 'after [0-9]* steps' "$log" || true): $found" | cut -c 1-110
 }
 
 plant soft-lock rules.rs 's/= proposed.parent.round >= soft_lock.round/= true/' \
     model confirmed_blocks_agree 'conflicting Confirm'
 plant hard-lock rules.rs '/raise(&mut record.hard_lock, anchor)/d' \
-    model final_blocks_agree 'conflicting Finalize'
+    model final_blocks_agree_when_a_liar 'conflicting Finalize'
 plant restart-rule record.rs 's/behind: true/behind: false/' \
     model a_wiped_producer_never 'a double vote'
 plant floor restart.rs 's/= (horizon, false, false)/= (Round::ZERO, false, false)/' \
@@ -106,3 +110,4 @@ plant vouched-against-own-root rules.rs 's/=> block == \*wanted,/=> block.hash =
     model a_byzantine_majority 'a vote against its own root'
 plant vouched-on-too-few certified.rs '/Phase::Prepare if/,/}/s/committee.majority()/& - 1/' \
     model fewer_than_a_majority 'a false root is certified'
+exit $missed
