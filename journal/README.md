@@ -203,7 +203,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [bench](bench.md) | How is a sender's wait measured without adding to the load? |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since 0.4.0 cost in speed? |
-| [longer-checks](longer-checks.md) | What did the planted bugs and the fuzzers show before 0.5.0? |
+| [longer-checks](longer-checks.md) | What did the planted bugs and the fuzzers show before 0.5.0 and 0.6.0? |
 | [pinning-rules-5](pinning-rules-5.md) | What keeps rules 5 from changing, and which open bugs are now part of them? |
 | [pinning-rules-6](pinning-rules-6.md) | What keeps rules 6 from changing, and what do their recordings miss? |
 | [earlier-promises](earlier-promises.md) | Which promises of 0.2.0 and 0.3.0 still hold, after 0.4.0 dropped them from the manual? |

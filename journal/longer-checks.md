@@ -1,4 +1,6 @@
-# The longer checks before 0.5.0
+# The longer checks before a release
+
+## Before 0.5.0
 
 Three of them had not run since 0.4.0 changed the code beneath them, and had gone stale. None then found a fault in the product.
 
@@ -11,13 +13,26 @@ Three of them had not run since 0.4.0 changed the code beneath them, and had gon
 
 Making borsh strict would also have ended the last alarm. It would change how stored blocks' inputs are read too, so it was left.
 
-## Two failures of the web tests
+### Two failures of the web tests
 
 The console's first view had grown to 110,147 bytes, past its limit of 110,000. Breaking the bundle's lines at 4,000 characters instead of 400 saves 1,300.
 
 A test of cut networks once found its nginx gone, one second after its neighbour had ended. The likely cause, which was not reproduced, is that two tests drew one free port, so that one used the other's nginx until that test ended. Each now waits until its own listens.
 
-## The fund no longer fitted `contract build`
+### The fund no longer fitted `contract build`
 
 The shipped fund has 259,978 bytes. `contract build` adds its list of collections and types, which made 264,112, over the limit of 262,144. The level `z` for the whole fund makes it larger, at 286,324.
 With `z` for its types alone, and 2 for borsh, it has 261,792. So the next change to the fund must first make room.
+
+## Before 0.6.0
+
+Again no check found a fault in the product, and two had gone stale.
+
+| Check | What was wrong with it | Repair |
+| --- | --- | --- |
+| The target `message` | After 531,745 inputs it met a packed batch with spare bytes, and demanded one encoding. A batch's hash covers only its plain form, and each node packs it afresh | None yet |
+| Planted bugs of the consensus | Every search now also checks restarts, and that check saw three forks before the check that the script names. The script then ended at the first | The scratch copy ignores the check of restarts, and the script goes on after a miss |
+
+Accepting the other check's message would have been shorter, but then nothing would show that the check of conflicting certificates works.
+
+Without a sanitizer libFuzzer needs no nightly Rust, so the script no longer asks for it.
