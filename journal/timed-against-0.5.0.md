@@ -6,7 +6,7 @@ The gains of [streaming](streaming.md), [fewer packets](packets.md) and [cheaper
 
 ## The method
 
-Release builds of 0.5.0 (`3d28b970`) and of `1080edb1` ran in turn, three times each, with no warm-up and with the bench of `1080edb1`. Of later commits, only `9deb5909` was timed, [in three trials](#again-after-the-fix-for-a-slow-voter).
+Release builds of 0.5.0 (`3d28b970`) and of `1080edb1` ran in turn, three times each, with no warm-up and with the bench of `1080edb1`. Later, `9deb5909` was timed [in three trials](#again-after-the-fix-for-a-slow-voter), and `e5e7d5f0` [in all](#the-last-timing-before-060).
 The machine had 32 virtual cores of an AMD EPYC (family 25, model 1), **without AVX-512 IFMA**. Homes were on its disk. No run that ended had a wrong answer or a parked call.
 
 Each trial is `scenarios/quick TRIAL NODE --bench BENCH`. Up to four ran side by side under `taskset`, each node on 2 cores of its own. To fit that, they were changed:
@@ -98,3 +98,51 @@ The cores waited for the host 2, 10 and **95** s in all under 0.5.0, and 15, 5 a
 - **`slow-voter` is still worse than in 0.5.0**, in every pair, though its median fell from 29.0 to 6.3 s. The admitted now wait longer than before the fix.
 - `slow-entrance` is worse than in 0.5.0 too, but for the pair in which 0.5.0 waited long for the host. `voters` was not run again. Against its earlier 2.11 s, both trials miss their targets.
 - `peak` is still not settled. The median is 9% lower, the ranges overlap, and each build's rate falls as its wait for the host rises.
+
+## The last timing before 0.6.0
+
+`e5e7d5f0` has [the second fix for a slow voter](a-busy-link-does-not-gather.md). It was timed against 0.5.0 in the same way, with its own bench, on the same kind of processor. No run had a wrong answer or a parked call.
+Up to six trials ran side by side. The bench of `full-blocks` had 2 cores, and that of `peak` on 2 cores had 6 and offered 130,000 a second.
+The cores waited for the host 1, 1 and 29 s in all under 0.5.0, and 0, 1 and 7 s under the new build, in runs of about 200 s.
+
+| Trial | Figure | 0.5.0 | `e5e7d5f0` |
+| --- | --- | --- | --- |
+| `day` | p99, s | 2.36, 2.35, 2.32 | 2.15, 2.14, 2.12 |
+| | worst 10 s | 2.54, 2.61, 2.48 | 2.35, 2.37, 2.33 |
+| | the dividend lands, s | 5.5, 5.5, 5.6 | 3.5, 3.6, 3.6 |
+| | the list's upload, s | 5.2, 5.3, 5.2 | 7.4, 7.3, 6.9 |
+| | cores | 0.60, 0.58, 0.60 | 0.61, 0.68, 0.67 |
+| | memory, MB | 1,084, 1,091, 1,110 | 1,095, 1,021, 1,009 |
+| | final a second, none being refused | 9,137, 9,137, 9,137 | 8,245, 8,244, 8,244 |
+| `voters` | p99, s | 2.27, 2.24, 2.26 | 2.11, 2.11, 2.11 |
+| `slow-voter` | p99, s | 2.94, 3.01, 2.99 | 2.17, 2.23, 2.22 |
+| | against `voters` | 1.30, 1.34, 1.32 | 1.03, 1.06, 1.05 |
+| | refusals | none | none |
+| `slow-entrance` | its senders' p99, s | 3.35, 3.20, 3.13 | 2.44, 2.51, 2.56 |
+| | against `voters` | 1.48, 1.43, 1.39 | 1.16, 1.19, 1.21 |
+| | everyone's p99, s | 3.29, 3.14, 3.05 | 2.27, 2.29, 2.39 |
+| | refusals | none | 0, 1,887, 0 |
+| `lone` | the node's µs for each | 364, 392, 430 | 199, 195, **224** |
+| | p99, ms | 384, 404, 485 | 324, 319, 323 |
+| `lone-peak` | final a second, of 10,000 | 993, 975, 582 † | 9,866, 9,881, 9,866 |
+| | p99, s | 29.0, 28.8, 29.6 | 0.50, 0.47, 0.45 |
+| | refusals | 35,054, 39,638, 51,427 | none |
+| `reads` | answered a second, of 25,000 | 17,043, 14,471, 13,505 † | **24,770, 24,790, 24,829** |
+| | the payments' p99, s | 20.6, 21.6, 22.7 | 0.33, 0.33, 0.34 |
+| `full-blocks` | final a second | 5,750, 5,714, 5,766 | 5,775, 5,774, 5,750 |
+| | the admitted's p99, s | 5.11, 5.14, 5.12 | 5.30, 5.39, 5.38 |
+| | their median, s | 2.71, 2.73, 2.67 | 3.58, 3.61, 3.59 |
+| `crowd` | final a second, of 30,000 | 1,360, 1,277, 1,007 † | 16,589, 15,973, 13,178 † |
+| | the admitted's p99, s | 30.2, 28.5, 28.6 | **2.50, 2.04, 2.80** |
+| `peak`, 2 cores | final a second | 79,950, 77,530, 78,060 | **80,085, 81,415, 74,720** |
+| | the admitted's p99, s | 2.80, 2.55, 2.60 | 2.52, 2.55, 2.66 |
+| `peak`, 8 cores | final a second | 242,835, 267,290, 228,110 † | **200,495, 227,975, 211,765** † |
+| | the admitted's p99, s | 5.99, 3.70, 4.84 | 5.14, 3.66, 6.23 |
+
+† The bench said that it was a limit in all three. In `peak` on 8 cores it was 1.1 to 3.1 s late at p99.
+
+- Both trials with a slow voter now meet their targets, and beat 0.5.0 in every pair. The 1,887 refusals in one run were not traced.
+- **`peak` on 8 cores is lower in every pair, by 7 to 17%.** The first timing had it 2 to 7% higher. The bench was late in both, and the difference was not traced.
+- `peak` on 2 cores looks equal here. But it ran beside three trials that overload only 0.5.0, so the two builds had different neighbours. [Side by side](peak-against-0.5.0.md), it was 6% lower.
+- The bench has changed since the first timing: a member who waits for one of its connections no longer times out. That may be part of the gain in `crowd`.
+- The list's upload is still slower, and the admitted still wait longer when blocks are full.
