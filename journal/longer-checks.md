@@ -36,3 +36,11 @@ Again no check found a fault in the product, and two had gone stale.
 Accepting the other check's message would have been shorter, but then nothing would show that the check of conflicting certificates works.
 
 Without a sanitizer libFuzzer needs no nightly Rust, so the script no longer asks for it.
+
+| Run | On | Result |
+| --- | --- | --- |
+| 3,000 simulated nodes | Rules 6 as pinned | Passes, in 79 s |
+| The 27 large models | The same | 24 pass. Three were stopped for lack of time, two after 9 minutes and one after 21 |
+| libFuzzer | The same, and later tuning | 21 of the 22 targets ran clean for 60 s each. The other is `message`, above |
+| The 31 planted bugs of the consensus | The same | All are caught |
+| The 39 planted bugs of the simulator | The same | Not run. Each still finds its line, and compiles |
