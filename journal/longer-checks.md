@@ -30,11 +30,12 @@ Again no check found a fault in the product, and two had gone stale.
 
 | Check | What was wrong with it | Repair |
 | --- | --- | --- |
-| The target `message` | After 531,745 inputs it met a packed batch with spare bytes, and demanded one encoding. A batch's hash covers only its plain form, and each node packs it afresh | None yet |
+| The target `message` | After 531,745 inputs it met a packed batch with spare bytes, and demanded one encoding. A batch's hash covers only its plain form, and each node packs it afresh | A batch must keep its hash, in the plain form and at the next node. A packed batch is now a seed |
 | Planted bugs of the consensus | Every search now also checks restarts, and that check saw three forks before the check that the script names. The script then ended at the first | The scratch copy ignores the check of restarts, and the script goes on after a miss |
 
 Accepting the other check's message would have been shorter, but then nothing would show that the check of conflicting certificates works.
 
+Two decoders had no target. `submission` reads a transaction's JSON, with a passkey's assertion, and `pack` reads a compressed chunk from a pack and from a peer.
 Without a sanitizer libFuzzer needs no nightly Rust, so the script no longer asks for it.
 
 | Run | On | Result |

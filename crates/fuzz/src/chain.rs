@@ -87,7 +87,7 @@ pub(crate) fn transactions() -> Vec<Vec<u8>> {
 }
 
 /// A member is invited, sponsored and paid. They claim and spend, and their keys change.
-fn of_members() -> Vec<Transaction> {
+pub(crate) fn of_members() -> Vec<Transaction> {
     let (guardian, chain) = (first_contract(), Sandbox::new().state().ledger().genesis().chain());
     let [inviter, own, other] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]).address());
     let (account, never) = (Address::of_member(guardian, 1), Timestamp(u64::MAX));

@@ -7,11 +7,13 @@ mod backup;
 mod ballots;
 mod chain;
 mod collections;
+mod packs;
 mod passes;
 mod reports;
 mod restarts;
 mod sheets;
 mod storage;
+mod submissions;
 mod wire;
 
 /// One decoder, and what is done with what it accepts.
@@ -26,13 +28,14 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 22] = [
+pub const TARGETS: [Target; 24] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
     Target { name: "pass", seeds: passes::passes, check: passes::check },
     Target { name: "card", seeds: restarts::cards, check: restarts::check_card },
     Target { name: "restart", seeds: restarts::restarts, check: restarts::check_restart },
     Target { name: "interface", seeds: wire::interfaces, check: wire::check_interface },
     Target { name: "transactions", seeds: chain::transactions, check: chain::check_transactions },
+    Target { name: "submission", seeds: submissions::submissions, check: submissions::check },
     Target { name: "module", seeds: chain::modules, check: chain::check_module },
     Target { name: "collections", seeds: collections::modules, check: collections::check },
     Target { name: "thaw", seeds: chain::frozen_states, check: chain::check_thaw },
@@ -43,6 +46,7 @@ pub const TARGETS: [Target; 22] = [
     Target { name: "file", seeds: storage::files, check: storage::check_file },
     Target { name: "log", seeds: storage::logs, check: storage::check_log },
     Target { name: "chunks", seeds: storage::chunks, check: storage::check_chunks },
+    Target { name: "pack", seeds: packs::buckets, check: packs::check },
     Target { name: "bank_lists", seeds: sheets::bank_lists, check: sheets::check_bank_lists },
     Target { name: "bank_records", seeds: sheets::bank_records, check: sheets::check_bank_records },
     Target { name: "pairs", seeds: sheets::pairs, check: sheets::check_pairs },

@@ -29,6 +29,8 @@ pub(crate) fn config(seed: u8) -> Config {
 pub(crate) fn messages() -> Vec<Vec<u8>> {
     let (genesis, producer) = (config(0).genesis, ProducerId::ZERO);
     let batch = HeldBatch::new(Batch::new(producer, BatchKind::Ordinary, sample_transactions()));
+    let transfer_and_calls = sample_transactions()[..3].to_vec();
+    let packed = HeldBatch::new(Batch::new(producer, BatchKind::Ordinary, transfer_and_calls));
     let (round, height, parent, time) = (Round(1), Height(1), genesis.hash(), genesis.time);
     let (continuations, batches) = (Vec::new(), vec![batch.hash()]);
     let block = Arc::new(Block {
@@ -83,6 +85,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Handovers { handovers: vec![handover.into()], settled: None },
         Message::Handovers { handovers: vec![restart.into()], settled: None },
         Message::Batches(vec![batch]),
+        Message::Batches(vec![packed]),
         Message::Transactions(sample_transactions()),
         Message::Certified { certificate, block: Some(block) },
         Message::Placed { place: Place::Fed, referrals: vec!["b:2".into()] },
@@ -114,14 +117,34 @@ pub(crate) fn check_message(bytes: &[u8]) -> bool {
     let message = match borsh::from_slice(bytes) {
         // Their sets may come in any order, since nothing hashes or signs these messages.
         Ok(it @ (Message::Flush { .. } | Message::Archive(_))) => Some(it),
+        // A batch may travel in several forms, since its hash covers only the plain one.
+        Ok(it) if !batches_in(&it).is_empty() => Some(it),
         _ => canonical(bytes),
     };
     let Some(message) = message else { return false };
+    batches_in(&message).iter().for_each(check_batch);
     for verifier in &*VERIFIERS {
         let claims = verifier.claims(Peer::Producer(ProducerId::ZERO), &message);
         assert!(claims.unwrap_or_default().len() <= bytes.len() / size_of::<Signature>());
     }
     true
+}
+
+fn batches_in(message: &Message) -> &[HeldBatch] {
+    match message {
+        Message::Batches(batches)
+        | Message::Reply { response: Response::Batches { batches, .. }, .. } => batches,
+        _ => &[],
+    }
+}
+
+/// However a batch came, it has the hash of its plain form, and the next node gets the same one.
+fn check_batch(batch: &HeldBatch) {
+    assert_eq!(canonical::<Batch>(&encode(&**batch)).unwrap().hash(), batch.hash());
+    // This author is the mark of a packed batch, and so nobody's id.
+    if batch.author() != ProducerId(u16::MAX) {
+        assert_eq!(HeldBatch::receive(batch.sent()).unwrap().hash(), batch.hash());
+    }
 }
 
 /// An interface, a zero byte, and a value.
