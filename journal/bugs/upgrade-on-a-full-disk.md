@@ -24,3 +24,5 @@ So a producer that had pruned gets its share of that history, and needs the room
 Those are [counted apart](pruned-producer-unready-at-every-start.md), and last as long as that disk, as they did under 0.1.0. The script shows it with `--all`.
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).
+
+**Open again.** Before 0.6.0 the case with `--all` failed twice, and once more with the binary of 0.5.0. CI does not run it, and the cause was not traced.
