@@ -45,6 +45,7 @@ The 25 million were loaded once, by `51a5bd76` on the machines of 2 cores with n
 No large day had `e5e7d5f0`, which stops long work from speeding up while a needed producer lags.
 
 The machines would not let a process open more than 20,000 files, so 15 of them sent, with 240,000 connections in all. Three more read, one made the list, and one did the long work.
+In every large day their reading of blocks lagged by 20 s or more at its p99, which was not traced. That delays their checks, and apart from [one fault](bugs/bench-seat-outlasts-its-member.md) no member. The machine for the long work reported itself as a limit each time.
 
 One machine of 2 cores was lost during the dividend day, with its loaded home. In the second and third large days that producer began from a follower's home, so it also fetched its share of history, at about 20 Mbit/s.
 
@@ -58,7 +59,7 @@ The node was pinned to two of its machine's four cores, with `process.threads=2`
 | Phase | Their p99 of each 10 s | What happened |
 | --- | --- | --- |
 | the surge, with folding and released calls | 3 to 9 s, apart from that fault | Long work took 700 to 880 ms a block at the median producer. For 30 s no block ran in parts, until the waiting calls had run |
-| 19 cut off | **46 to 87 s** | Capacity fell from 6 million units to about 1, while folding sped up to 600,000 credits a block |
+| 19 cut off | **41 to 87 s** | Capacity fell from 6 million units to about 1, while folding sped up to 600,000 credits a block |
 | the 80 s after it | 12 to 56 s | Up to 24 rounds went by in 10 s, and few blocks ran in parts |
 | the steady surge | mostly 3 to 5 s | |
 
@@ -166,7 +167,7 @@ Running blocks, in ms of every 2 s: the mean; the most.
 
 This is the day as it is required. The node also let a streamed block take 70% of its slot. The run was not helped, and every check passed.
 
-**It collapsed as before, within 10 s of the landing.** Blocks stopped running in parts, and for 16 minutes hardly any did. The chain made about 11 blocks in 40 slots. It carried 6,500 a second in the surge, and 8,000 while it worked off the backlog.
+**It collapsed as before, within 10 s of the landing.** Blocks stopped running in parts, and for 16 minutes hardly any did. Just over half of the slots had a block. It carried 6,500 a second in the surge, and 8,000 while it worked off the backlog.
 Six minutes after the surge the backlog was gone, and the p99 was back at 2.6 s at once.
 
 The last trials carried 5,000 a second, and had 15 million refusals before they were stopped. The end of the folding again brought no recovery.
@@ -225,6 +226,10 @@ Both ran whole on the machines of 2 cores, through all 60 producers, from one lo
 
 The first had one violation: the lost machine did not reach the last block. So for over half of it 59 producers ran, and 58 while the leader was dead. The tables leave that machine out.
 The p99 of each entry node's own members ran from 2.37 to 3.2 s on the first day, and from 0.88 to 2.5 s on the second. When calm, the fast profile had 0.9 to 1.2 s.
+
+**With all members entering through one producer, the fast profile had a p99 of 3.64 s,** a p50 of 0.81 and a worst 10 s of 4.70. The build was `77d1d7e5`, and no check failed. The long waits came while the 50,000 calls were parked, and later windows had 0.9 to 2.2 s.
+That producer was chosen as the slowest, since its host had withheld 34% just before. In the run it withheld only 7%, so **this is not the slowest producer's figure.** The load machine was also a limit: it was 60% busy at its busiest, and 1% of its sends were 0.3 s late.
+The dividend day with blocks of 2 s was not run through one producer.
 
 The dividend day:
 
