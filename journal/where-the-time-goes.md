@@ -1,5 +1,7 @@
 # Where the time goes on release 0.5.0
 
+The latest tables are [those for 0.6.0](large-day-for-0.6.0.md).
+
 ## The questions
 
 One machine cannot give 60 producers two cores each, and its kernel cannot delay packets. So these need separate machines. They were written down before the runs.

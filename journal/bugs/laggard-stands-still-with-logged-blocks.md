@@ -1,4 +1,4 @@
-# F3123: a producer that has fallen behind stops running blocks, until it is restarted
+# F3123: a producer that has fallen behind stands at one block for minutes
 
 **It is open, and its cause is not known.** It was seen once. Nothing was lost, and the producer answered that it was behind.
 
@@ -11,6 +11,8 @@ It logged "not ready: catching up to block" with 60 peers. The four that were as
 After that no job loaded, ran, wrote or committed a block. It held no batches, received about 40 kB a second, and no thread was busy. It logged no warning but the one above.
 The two changes of producers came over two minutes later, so they are not the cause.
 
-**A restart ended it.** The node started at block 1,099, from its own log, and went on at 0.4 blocks a second. It was not watched until it had caught up.
+**It went on by itself.** It had fetched no batch and logged no block for 542 s. Then it fetched four batches, logged four blocks, and ran those up to 1,099. It was restarted 22 s later, and not watched until it had caught up.
 
-**Where to look.** The blocks were on its disk, so the suspect is the choice of work in `chain/execute.rs`, and not the fetching. Reading that did not show a way to stand still.
+**A wrong guess** was that the restart had ended it, and that the blocks had lain in its log all along. The samples of those last 22 s show otherwise.
+
+**Where to look.** Block 1,091 probably lacked those four batches, while 1,090 had run and had no certificate of its own. So the suspects are `sync/fetch.rs` and `sync/pipes.rs`. Reading them did not show a way to stop asking.
