@@ -393,3 +393,17 @@ Among seven nodes or more, the TypeScript client makes Node warn of too many lis
 
 **The simulator** ran 1,200 fresh seeds, 100 from each of twelve ranges, and many had Byzantine producers. One failed, by the checker's fault: in 5,730,005 it took a lone producer's earlier vote for a new one.
 A directed story found [that a state sync dropped vouched blocks](bugs/jump-drops-vouched-blocks.md).
+
+## After the last fix for 0.6.0
+
+These ran side by side on the test build of `72c603a5`, whose product code is the release's. Each ran once, and every promise held.
+
+| Run | Has |
+| --- | --- |
+| four producers | every kind of fault and operators' mistakes, with streamed blocks and both clients |
+| seven producers | slowed and wiped nodes, state syncs, a partition and a restore |
+| from 0.5.0 | mixed versions and the move to rules 6, with power cuts |
+| `every-kind.toml`, at 200 a second | 50,000 calls to a locked contract through nine faults |
+| the simulator | 600 fresh seeds from four ranges, with Byzantine producers among them |
+
+The record still checks no payout by bank, record date, secret ballot, passkey or gateway.
