@@ -16,6 +16,7 @@ RELEASES = {
     "format-3": ("MARROWGATE_FORMAT_3", "9a1b8d2"),
     "format-4": ("MARROWGATE_FORMAT_4", "e834ca3f"),
     "format-5": ("MARROWGATE_FORMAT_5", "3d28b970"),
+    "format-6": ("MARROWGATE_FORMAT_6", "f5328084"),
 }
 QUICK_BUILD = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16"}
 

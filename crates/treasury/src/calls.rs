@@ -15,7 +15,13 @@ use crate::{
 const REGISTER_CODE: &[u8] = include_bytes!("../wasm/register.wasm");
 const FUND_CODE: &[u8] = include_bytes!("../wasm/fund.wasm");
 const BALLOTS_CODE: &[u8] = include_bytes!("../wasm/ballots.wasm");
-/// Earlier rules lack the host functions of secret ballots. The move to rules 6 replaces this module.
+/// Earlier rules lack host functions that those need, so a treasury begins on the modules of its chain's
+/// rules. The move to later rules replaces them.
+const CODE_OF_RULES_6: [&[u8]; 3] = [
+    include_bytes!("../wasm/register-0.6.0.wasm"),
+    include_bytes!("../wasm/fund-0.6.0.wasm"),
+    include_bytes!("../wasm/ballots-0.6.0.wasm"),
+];
 const BALLOTS_CODE_OF_RULES_5: &[u8] = include_bytes!("../wasm/ballots-0.5.0.wasm");
 
 /// The modules of 0.4.0 to 0.6.0, which a chain keeps until it changes its rules. Those of earlier releases need
@@ -93,10 +99,14 @@ impl Treasury {
         rules: Rules,
         mut deploy: impl FnMut(Action) -> Result<Address, E>,
     ) -> Result<Self, E> {
-        let ballots = if rules >= Rules::SIXTH { BALLOTS_CODE } else { BALLOTS_CODE_OF_RULES_5 };
+        let [register, fund, ballots] = match rules {
+            Rules::SIXTH => CODE_OF_RULES_6,
+            _ if rules > Rules::SIXTH => [REGISTER_CODE, FUND_CODE, BALLOTS_CODE],
+            _ => [CODE_OF_RULES_6[0], CODE_OF_RULES_6[1], BALLOTS_CODE_OF_RULES_5],
+        };
         let mut deploy = |code: &[u8], reads| deploy(Action::Deploy { code: code.into(), reads });
-        let register = deploy(REGISTER_CODE, vec![])?;
-        let fund = deploy(FUND_CODE, vec![register])?;
+        let register = deploy(register, vec![])?;
+        let fund = deploy(fund, vec![register])?;
         Ok(Self { fund, register, ballots: deploy(ballots, vec![register])? })
     }
 

@@ -55,6 +55,8 @@ impl Rules {
     pub const FIFTH: Self = Self(5);
     /// Those of the sixth release.
     pub const SIXTH: Self = Self(6);
+    /// Those of the seventh release.
+    pub const SEVENTH: Self = Self(7);
     /// A further version that only tests contain, with which they try an upgrade by approval.
     #[cfg(debug_assertions)]
     pub const TRIAL: Self = Self::CURRENT.next();
@@ -66,12 +68,13 @@ impl Rules {
         Self::FOURTH,
         Self::FIFTH,
         Self::SIXTH,
+        Self::SEVENTH,
         #[cfg(debug_assertions)]
         Self::TRIAL,
     ];
     /// Those on which a new chain begins. A running chain may still have earlier ones, so ask its
     /// epoch. Code that is about one version uses that version's own name.
-    pub const CURRENT: Self = Self::SIXTH;
+    pub const CURRENT: Self = Self::SEVENTH;
 
     /// The version after it, which this program need not know.
     #[must_use]

@@ -60,6 +60,10 @@ def fifth_release() -> Path:
     return Path(os.environ["MARROWGATE_FORMAT_5"])
 
 
+def sixth_release() -> Path:
+    return Path(os.environ["MARROWGATE_FORMAT_6"])
+
+
 def say(*words: object) -> None:
     text = " ".join(map(str, words)).replace(f"{WORK}/", "")
     text = re.sub(r"\b(mg1\w{6})\w{52}\b|\b([0-9a-f]{8})[0-9a-f]{56}\b", r"\1\2…", text)

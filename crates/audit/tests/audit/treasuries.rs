@@ -11,12 +11,13 @@ use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, Rules, encod
 use crate::alarms::Audited;
 
 /// Where each release's modules are, and then this one's.
-const FOLDERS: [&str; 6] = [
+const FOLDERS: [&str; 7] = [
     "treasury/tests/sandbox/released",
     "ledger/src/migrate/to_rules_2",
     "ledger/src/migrate/to_rules_3",
     "ledger/src/migrate/to_rules_4",
     "ledger/src/migrate/to_rules_5",
+    "ledger/src/migrate/to_rules_6",
     "treasury/wasm",
 ];
 pub(crate) const PRESENT: usize = FOLDERS.len() - 1;
@@ -84,8 +85,15 @@ pub(crate) fn pass(audited: &mut Audited, actions: Vec<Action>) {
 
 #[test]
 fn the_dividends_of_every_release_are_checked_under_its_own_rules_and_all_later_ones() {
-    let rules =
-        [Rules::FIRST, Rules::SECOND, Rules::THIRD, Rules::FOURTH, Rules::FIFTH, Rules::SIXTH];
+    let rules = [
+        Rules::FIRST,
+        Rules::SECOND,
+        Rules::THIRD,
+        Rules::FOURTH,
+        Rules::FIFTH,
+        Rules::SIXTH,
+        Rules::SEVENTH,
+    ];
     assert_eq!(rules[PRESENT], Rules::CURRENT, "a release is missing");
     for release in 0..=PRESENT {
         for &rules in &rules[release..] {
@@ -104,7 +112,7 @@ fn the_dividends_of_every_release_are_checked_under_its_own_rules_and_all_later_
 
 #[test]
 fn a_treasury_that_its_board_has_upgraded_to_this_release_is_still_checked() {
-    let (mut audited, treasury, dividend) = treasury_of(PRESENT - 1, Rules::FIFTH);
+    let (mut audited, treasury, dividend) = treasury_of(PRESENT - 1, Rules::SIXTH);
     let [old, new] = [PRESENT - 1, PRESENT].map(|release| code(release, "register"));
     pass(&mut audited, vec![upgrade(treasury.register, &old, &new), dividend]);
     assert_eq!(audited.promises.dividends().len(), 1);

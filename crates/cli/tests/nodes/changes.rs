@@ -259,7 +259,7 @@ fn prices_the_pace_and_the_steward_change_and_a_bad_change_is_refused() {
     assert!(refused(0, "propose --set decimals=2").contains("fixed for the life"));
     assert!(refused(0, "propose --remove nobody").contains("no producer is called"));
     assert!(refused(0, "propose --add 1/card.json").contains("needs a new key"));
-    assert!(refused(0, "propose --rules 7").contains("lacks rules 7"));
+    assert!(refused(0, "propose --rules 8").contains("lacks rules 8"));
 
     let fee = net.pay(0);
     let ran =
@@ -308,19 +308,19 @@ fn new_rules_start_once_enough_producers_have_them_and_a_node_that_lacks_them_st
     };
     upgrade(&mut net, 0);
     upgrade(&mut net, 1);
-    let mut propose = command(net.dir(), &net.chain(0, "propose --rules 7 --json"));
+    let mut propose = command(net.dir(), &net.chain(0, "propose --rules 8 --json"));
     let proposed = Ran::success(propose.env("MARROWGATE_TRIAL_RULES", "1")).json();
     let approve = format!("approve {}", text(&proposed["proposal"]));
     json(net.dir(), &net.chain(1, &approve));
     assert_eq!(json(net.dir(), &net.chain(2, &approve))["state"], "waiting_for_nodes");
-    assert_eq!(net.show(0)["rules"], 6);
+    assert_eq!(net.show(0)["rules"], 7);
 
     upgrade(&mut net, 2);
-    until("the new rules", || (net.show(0)["rules"] == 7).then_some(()));
+    until("the new rules", || (net.show(0)["rules"] == 8).then_some(()));
     let exit = until("the stop", || net.nodes[3].as_mut().unwrap().0.try_wait().unwrap());
     assert_eq!(exit.code(), Some(78));
     let release = format!("install release \"{}\"", env!("CARGO_PKG_VERSION"));
-    assert!(net.log(3).contains("rules 7") && net.log(3).contains(&release));
+    assert!(net.log(3).contains("rules 8") && net.log(3).contains(&release));
 
     net.run(3, true);
     net.pay(3);

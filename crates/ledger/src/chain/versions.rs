@@ -6,7 +6,7 @@ use crate::Result;
 use crate::engine::procedures::Procedures;
 use crate::legacy::rules5_callees::CALLEES;
 use crate::legacy::{rules1, rules2, rules3, rules4_keys, rules4_motions, rules5_orders};
-use crate::migrate::{migrate, to_rules_3, to_rules_4, to_rules_5, to_rules_6};
+use crate::migrate::{migrate, to_rules_3, to_rules_4, to_rules_5, to_rules_6, to_rules_7};
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::runtime::modules::Modules;
 use crate::world::World;
@@ -30,6 +30,7 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
             }
         }),
         Rules::SIXTH => Ok(const { &Procedures::with(to_rules_6::SUCCESSION, CALLEES) }),
+        Rules::SEVENTH => Ok(const { &Procedures::with(to_rules_7::SUCCESSION, CALLEES) }),
         #[cfg(debug_assertions)]
         Rules::TRIAL => procedures(Rules::CURRENT),
         _ => Err(BAD_RULES),

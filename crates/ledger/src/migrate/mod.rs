@@ -13,6 +13,7 @@ pub(crate) mod to_rules_3;
 pub(crate) mod to_rules_4;
 pub(crate) mod to_rules_5;
 pub(crate) mod to_rules_6;
+pub(crate) mod to_rules_7;
 
 use std::sync::Arc;
 

@@ -57,8 +57,7 @@ pub(super) const FIFTH: Released = Released([
     "b62c12368ecbc9eea88adcfd7a68efcfc13dbff4b5a46c795575322b3f4341f4",
 ]);
 
-/// Release 0.6.0. No later rules replace these yet.
-#[cfg(test)]
+/// Release 0.6.0.
 pub(super) const SIXTH: Released = Released([
     "ee5143de6b9de24242d483d42eac0d2e76c1307ce5bebb1403da83e3ef0cbb11",
     "3585b4544aadea5f717f8915fcef9b1ed37abea66f41668724e0f5c87d1c9570",

@@ -164,10 +164,12 @@ const SIXTH: Rulebook = Rulebook {
     ..FIFTH
 };
 
+const SEVENTH: Rulebook = Rulebook { rules: Rules::SEVENTH, ..SIXTH };
+
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]
 const TRIAL: Rulebook = {
-    let mut trial = Rulebook { rules: Rules::TRIAL, ..SIXTH };
+    let mut trial = Rulebook { rules: Rules::TRIAL, ..SEVENTH };
     trial.prices.transfer.base.0 += marrowgate_types::FUEL_PER_UNIT;
     trial
 };
@@ -179,12 +181,13 @@ const RULEBOOKS: &[Rulebook; Rules::ALL.len()] = &[
     FOURTH,
     FIFTH,
     SIXTH,
+    SEVENTH,
     #[cfg(debug_assertions)]
     TRIAL,
 ];
 
 /// That of [`Rules::CURRENT`].
-pub(crate) const CURRENT: &Rulebook = &SIXTH;
+pub(crate) const CURRENT: &Rulebook = &SEVENTH;
 
 impl Rulebook {
     pub(crate) fn of(rules: Rules) -> Result<&'static Self> {

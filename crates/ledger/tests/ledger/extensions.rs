@@ -81,13 +81,13 @@ fn the_slot_bounds_a_large_budget_of_steps_and_extensions_use_the_rest_in_the_sa
     assert_eq!(endings[0], endings[1]);
 }
 
-/// If this changes once rules 6 are released, nodes of two versions would disagree.
+/// If this changes once rules 7 are released, nodes of two versions would disagree.
 #[test]
 fn the_current_rules_schedule_a_crowd_as_they_always_have() {
     let mut chain = Sandbox::with_params(crowded());
     chain.extensions = 1;
     let story = story(chain);
-    assert_eq!(story, include_str!("crowd-6.txt"), "\n{story}");
+    assert_eq!(story, include_str!("crowd-7.txt"), "\n{story}");
 }
 
 #[test]

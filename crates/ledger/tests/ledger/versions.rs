@@ -54,10 +54,18 @@ fn rules_5_schedule_a_crowd_as_their_release_did() {
     assert_eq!(story(chain), include_str!("crowd-5.txt"));
 }
 
+/// And the sixth release this one.
+#[test]
+fn rules_6_schedule_a_crowd_as_their_release_did() {
+    let mut chain = under(Rules::SIXTH, crowded());
+    chain.extensions = 1;
+    assert_eq!(story(chain), include_str!("crowd-6.txt"));
+}
+
 #[test]
 fn a_chain_begins_on_the_rules_that_its_genesis_names_and_otherwise_on_rules_4() {
     let sandbox = Sandbox::new();
-    let named = [Rules::FIFTH, Rules::SIXTH].map(|it| (Some(it), it, it));
+    let named = [Rules::FIFTH, Rules::SIXTH, Rules::SEVENTH].map(|it| (Some(it), it, it));
     for (named, earliest, rules) in [(None, Rules::FIRST, Rules::FOURTH)].into_iter().chain(named) {
         let genesis = Genesis { rules: named, ..sandbox.state().ledger().genesis().clone() };
         let ledger = Ledger::new(&genesis, Store::in_memory());

@@ -149,7 +149,7 @@ fn a_dividend_that_is_frozen_across_any_moves_pays_every_member_exactly() {
     for mut chain in [of_release_4(&members), released(&members)] {
         let [running, waiting] =
             ["d", "e"].map(|id| chain.send(ANN, chain.treasury.dividend(id, amount, 20_000)));
-        for rules in [Rules::FOURTH, Rules::FIFTH, Rules::SIXTH] {
+        for rules in [Rules::FOURTH, Rules::FIFTH, Rules::SIXTH, Rules::SEVENTH] {
             chain.sandbox.block();
             chain.sandbox.go_on_under(rules);
         }

@@ -6,7 +6,8 @@
 
 use marrowgate_types::Hash;
 
-use super::{released, to_rules_5};
+use super::released::{self, Part};
+use super::to_rules_5;
 use crate::engine::procedures::Succession;
 
 pub(crate) const SUCCESSION: Succession = Succession { successor, ..to_rules_5::SUCCESSION };
@@ -14,9 +15,13 @@ pub(crate) const SUCCESSION: Succession = Succession { successor, ..to_rules_5::
 const MODULES: [&[u8]; 3] =
     [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];
 
+/// The part whose module of an earlier release has this hash.
+pub(super) fn replaced(code_hash: Hash) -> Option<Part> {
+    released::FIFTH.part(code_hash).or_else(|| to_rules_5::replaced(code_hash))
+}
+
 fn successor(code_hash: Hash) -> Option<&'static [u8]> {
-    let part = released::FIFTH.part(code_hash).or_else(|| to_rules_5::replaced(code_hash))?;
-    Some(MODULES[part as usize]).filter(|code| Hash::of(code) != code_hash)
+    Some(MODULES[replaced(code_hash)? as usize]).filter(|code| Hash::of(code) != code_hash)
 }
 
 #[cfg(test)]
