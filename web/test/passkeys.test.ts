@@ -11,7 +11,7 @@ import { softPasskey } from "./soft-passkey.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
-const coop = await SmallCoop.create(net, ["ada", "ben", "cy"]);
+const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di"]);
 
 /** Pays a coin, and gives the transaction as the node has it. */
 async function pay({ page, open, press, see }: Visit) {
@@ -95,4 +95,24 @@ test("a move that is cut short shows no public key, and is finished later", asyn
   assert.equal((await pay(device)).assertion, undefined);
   await until(async () => (await keys()).length === 1);
   assert.ok((await pay(device)).assertion);
+});
+
+test("a passkey whose signatures no node takes uses up no link, and replaces no key", async (t) => {
+  const url = await site(t, net);
+  const [fresh, old] = [await phone(t, browser, url, false), await phone(t, browser, url, false)];
+  for (const { tools, authenticator } of [fresh, old])
+    await tools.send("WebAuthn.setResponseOverrideBits", { ...authenticator, isBadUV: true });
+  const { link, account } = await coop.invite("di");
+  await fresh.follow(link);
+  await fresh.press("Set up my account");
+  await fresh.see("did not check that it is you");
+  assert.deepEqual((await net.client.accountKeys(account)).keys, []);
+
+  await claimUnderOldRules(old, link);
+  const payments = [await pay(old), await pay(old), await pay(old)];
+  const { keys } = await net.client.accountKeys(account);
+  assert.deepEqual(
+    payments.map((it) => [it.key]),
+    [keys, keys, keys],
+  );
 });

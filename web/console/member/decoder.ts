@@ -5,7 +5,7 @@ import decodeQR from "qr/decode.js";
 
 export { default as encodeQR } from "qr";
 // It is as large, and as seldom needed.
-export { pointsOf, signatureOf } from "./points.ts";
+export { acceptable, pointsOf } from "./points.ts";
 
 export function codeIn(video: HTMLVideoElement, canvas: HTMLCanvasElement): string | null {
   [canvas.width, canvas.height] = [video.videoWidth, video.videoHeight];

@@ -20,7 +20,7 @@ export async function move(
   key: SigningKey,
   note: (next: Membership) => boolean,
 ): Promise<Membership | null> {
-  if (!(key instanceof PointKey) || !(await hasSelfSigning())) return null;
+  if (!(key instanceof PointKey && key.hasSigned) || !(await hasSelfSigning())) return null;
   const next = selfSigning(member, key.successor);
   const { keys, waiting, frozen_by, former_keys } = await confirmed.accountKeys(member.account);
   // While the keys are in question, only the member should change them.

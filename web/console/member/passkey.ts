@@ -6,6 +6,9 @@
 // hash of its user handle and its own *public* key, which each of its signatures gives back to the page.
 // journal/keys-from-passkeys.md compares the three.
 //
+// Some password managers make signatures that no node takes. So a passkey that signs for itself becomes an
+// account's key only once it has made one that a node would take.
+//
 // Release 0.4.0 kept a *local* key in the browser instead. Those still sign, and no more are made.
 
 import { sha256 } from "@noble/hashes/sha2.js";
@@ -29,6 +32,7 @@ const PRF = { eval: { first: copy(utf8ToBytes("marrowgate member key 1")) } };
 const HANDLE_DOMAIN = utf8ToBytes("marrowgate member key from handle and point 1");
 /** The handles of release 0.4.0 are shorter. */
 const HANDLE_BYTES = { present: 64, earlier: 52 };
+const CHALLENGE_BYTES = 64;
 const [ED25519, ES256, RS256] = [-8, -7, -257];
 
 /** Who a member is, and how this browser signs for them. It holds nothing secret. */
@@ -55,26 +59,37 @@ function copy(bytes: Uint8Array): Uint8Array<ArrayBuffer> {
   return Uint8Array.from(bytes);
 }
 
-/** For a signature that no server checks. */
-const challenge = () => crypto.getRandomValues(new Uint8Array(32));
+/** For a signature that no server checks. It is as long as any that a node does. */
+const challenge = () => crypto.getRandomValues(new Uint8Array(CHALLENGE_BYTES));
 
 function derivedKey(credential: PublicKeyCredential): Key | null {
   const seed = credential.getClientExtensionResults().prf?.results?.first;
   return seed ? new Key(new Uint8Array(seed as ArrayBuffer)) : null;
 }
 
-/** An uncompressed point of P-256, alone and as a browser gives it. */
-const POINT_BYTES = { bare: 65, encoded: 91 };
+/** A key of P-256 in an attestation, which has COSE's canonical form. The groups are its x and y. */
+const ATTESTED_POINT = /^(?:..)*?a5010203262001215820(.{64})225820(.{64})/;
 
 /** A key that follows from a passkey's public key. */
 export class PointKey extends Key {
   /** The same passkey, as one that signs for itself. */
   readonly successor: Hex;
 
-  constructor(handle: Uint8Array, point: Uint8Array) {
+  /** `hasSigned` says that the passkey has made a signature that a node would take. */
+  constructor(
+    handle: Uint8Array,
+    point: Uint8Array,
+    readonly hasSigned: boolean,
+  ) {
     super(sha256(concatBytes(HANDLE_DOMAIN, handle, point)));
     this.successor = passkeyOf(point);
   }
+}
+
+/** A passkey's answer, and what it was asked to sign. */
+interface Confirmed {
+  used: PublicKeyCredential;
+  message: Uint8Array;
 }
 
 function handleOf({ response }: PublicKeyCredential): Uint8Array {
@@ -82,11 +97,11 @@ function handleOf({ response }: PublicKeyCredential): Uint8Array {
 }
 
 /** Of both kinds, since a passkey may have PRF on one device and lack it on the one that made it. */
-async function keysOf(used: PublicKeyCredential): Promise<Key[]> {
-  const points = (await import("./decoder.js")).pointsOf(used);
-  return [derivedKey(used), ...points.map((point) => new PointKey(handleOf(used), point))].filter(
-    (key) => key !== null,
-  );
+async function keysOf({ used, message }: Confirmed): Promise<Key[]> {
+  const { acceptable, pointsOf } = await import("./decoder.js");
+  const keyOf = (point: Uint8Array) =>
+    new PointKey(handleOf(used), point, acceptable(used, passkeyOf(point), message) !== null);
+  return [derivedKey(used), ...pointsOf(used).map(keyOf)].filter((key) => key !== null);
 }
 
 async function prompt(request: Promise<Credential | null>): Promise<PublicKeyCredential> {
@@ -106,33 +121,44 @@ function inWords({ name, message }: DOMException): string {
   return `the browser could not use a passkey, so nothing was done (${message})`;
 }
 
-/** Asks for one passkey, or for any of this site's. It signs `message`, or else gives its PRF. */
-function confirm(id: Hex | null, message?: Uint8Array): Promise<PublicKeyCredential> {
+/** Asks for one passkey, or for any of this site's. It signs `text`, or else gives its PRF. */
+async function confirm(id: Hex | null, text?: Uint8Array): Promise<Confirmed> {
   const allowCredentials = id ? [{ type: "public-key" as const, id: copy(hexToBytes(id)) }] : [];
-  const wish = { allowCredentials, userVerification: "required" as const };
-  const publicKey = message
-    ? { ...wish, challenge: copy(message) }
-    : { ...wish, challenge: challenge(), extensions: { prf: PRF } };
-  return prompt(navigator.credentials.get({ publicKey }));
+  const message = text ? copy(text) : challenge();
+  const wish = { allowCredentials, userVerification: "required" as const, challenge: message };
+  const publicKey = text ? wish : { ...wish, extensions: { prf: PRF } };
+  return { used: await prompt(navigator.credentials.get({ publicKey })), message };
 }
 
 /** Asks the member for each signature. The first settles which of `candidates` it is, and so its address. */
 export function selfSigner(id: Hex | null, candidates: Hex[]): SigningKey {
   const sign = async (message: Uint8Array) => {
-    const [used, decoder] = await Promise.all([confirm(id, message), import("./decoder.js")]);
+    const [{ used }, decoder] = await Promise.all([confirm(id, message), import("./decoder.js")]);
     const passkey = decoder
       .pointsOf(used)
       .map(passkeyOf)
       .find((it) => candidates.includes(it));
     if (!passkey) throw new Error("that passkey is not this account's, so nothing was done");
     signer.address = passkeyAddress(passkey);
-    const { authenticatorData, clientDataJSON } = used.response as AuthenticatorAssertionResponse;
-    const hex = (buffer: ArrayBuffer) => bytesToHex(new Uint8Array(buffer));
-    const data = { authenticator_data: hex(authenticatorData), client_data: hex(clientDataJSON) };
-    return { signature: bytesToHex(decoder.signatureOf(used)), assertion: { passkey, ...data } };
+    const asserted = decoder.acceptable(used, passkey, message);
+    if (asserted) return asserted;
+    throw new Error(
+      "this passkey did not check that it is you, or signs in a form that the chain refuses, so nothing was done. Use your phone's own passkeys, and not a password manager's",
+    );
   };
   const signer = { address: passkeyAddress(candidates[0] ?? ""), isPasskey: true, sign };
   return signer;
+}
+
+/** Has a new passkey sign once, and throws unless a node would take that. At a gateway it signs its pass. */
+async function tryOut(account: Address, signer: SigningKey): Promise<void> {
+  let signed: ReturnType<SigningKey["sign"]> | undefined;
+  const sign = (message: Uint8Array) => {
+    signed = signer.sign(message);
+    return signed;
+  };
+  await holdPass(account, { ...signer, sign }).catch(() => {});
+  await (signed ?? sign(challenge()));
 }
 
 function localKey(address: Address): Promise<CryptoKey | undefined> {
@@ -165,6 +191,8 @@ export async function enrol(
 ): Promise<Membership> {
   const obstacle = obstacleToPasskeys();
   if (obstacle) throw new Error(obstacle);
+  // Asked first, so that a node that is away leaves no unused passkey behind.
+  const [maySignItself] = await Promise.all([hasSelfSigning(), import("./decoder.js")]);
   // A new passkey replaces one with the same user, whose key may still be the account's. So the
   // user is the account's number, its treasury and chance.
   const id = concatBytes(
@@ -185,35 +213,39 @@ export async function enrol(
   const passkey = bytesToHex(new Uint8Array(made.rawId));
   // Some authenticators give the seed only when the passkey is used.
   const mayDerive = made.getClientExtensionResults().prf?.enabled;
-  const key = derivedKey(made) ?? (mayDerive ? derivedKey(await confirm(passkey)) : null);
-  const signsAs = !key && (await hasSelfSigning()) ? passkeyOf(pointOf(made)) : undefined;
-  const own = signsAs ? selfSigner(passkey, [signsAs]) : (key ?? new PointKey(id, pointOf(made)));
+  const key = derivedKey(made) ?? (mayDerive ? derivedKey((await confirm(passkey)).used) : null);
+  if (!key && maySignItself) {
+    const signsAs = passkeyOf(pointOf(made));
+    await tryOut(account, selfSigner(passkey, [signsAs]));
+    return selfSigning({ account, treasury, passkey }, signsAs);
+  }
+  const own = key ?? new PointKey(id, pointOf(made), false);
   // The key must be noted whatever happens, and its owner can sign in again.
   await holdPass(account, own).catch(() => {});
-  return { account, treasury, key: own.address, passkey, isLocal: false, signsAs };
+  return { account, treasury, key: own.address, passkey, isLocal: false };
 }
 
+/** Its uncompressed point. Some password managers have no `getPublicKey`, but all give the attestation. */
 function pointOf(made: PublicKeyCredential): Uint8Array {
-  const response = made.response as AuthenticatorAttestationResponse;
-  const encoded = response.getPublicKeyAlgorithm() === ES256 && response.getPublicKey();
-  if (!encoded || encoded.byteLength !== POINT_BYTES.encoded)
-    throw new Error(
-      "this device's passkeys cannot keep a key safely, so nothing was done. Use another device, such as your phone",
-    );
-  return new Uint8Array(encoded).slice(-POINT_BYTES.bare);
+  const { attestationObject } = made.response as AuthenticatorAttestationResponse;
+  const [, x, y] = ATTESTED_POINT.exec(bytesToHex(new Uint8Array(attestationObject))) ?? [];
+  if (x && y) return hexToBytes(`04${x}${y}`);
+  throw new Error(
+    "this device's passkeys cannot keep a key safely, so nothing was done. Use another device, such as your phone",
+  );
 }
 
 /** Asks for any passkey of this site's. `keys` are those that follow from it. */
 export async function recognise() {
-  const used = await confirm(null);
-  const handle = handleOf(used);
+  const answer = await confirm(null);
+  const handle = handleOf(answer.used);
   if (!Object.values(HANDLE_BYTES).includes(handle.length))
     throw new Error("that passkey is not for a member's account");
   return {
     number: new DataView(handle.buffer).getUint32(0),
     treasury: addressOf(handle.slice(4, 36)),
-    keys: await keysOf(used),
-    passkey: bytesToHex(new Uint8Array(used.rawId)),
+    keys: await keysOf(answer),
+    passkey: bytesToHex(new Uint8Array(answer.used.rawId)),
   };
 }
 
@@ -221,18 +253,19 @@ export async function recognise() {
 export async function unlock(membership: Membership): Promise<SigningKey> {
   const { key: address, passkey, isLocal, signsAs } = membership;
   if (signsAs) return selfSigner(passkey, [signsAs]);
-  const used = passkey ? await confirm(passkey) : null;
+  const answer = passkey ? await confirm(passkey) : null;
   if (!isLocal) {
-    const keyIn = async (it: PublicKeyCredential) => {
-      const derived = derivedKey(it);
+    const keyIn = async (it: Confirmed) => {
+      const derived = derivedKey(it.used);
       return derived?.address === address
         ? derived
         : (await keysOf(it)).find((key) => key.address === address);
     };
     // A passkey need show its handle only when the request names no passkey.
     const key =
-      used &&
-      ((await keyIn(used)) ?? (handleOf(used).length ? null : await keyIn(await confirm(null))));
+      answer &&
+      ((await keyIn(answer)) ??
+        (handleOf(answer.used).length ? null : await keyIn(await confirm(null))));
     if (key) return key;
     throw new Error("the passkey did not give your key on this device: try the one that made it");
   }
