@@ -1,6 +1,7 @@
 //! Refusals: the body of every reply that is not a success, and of a refused transaction's verdict.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::Height;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -101,12 +102,17 @@ pub struct Problem {
     /// When to try again, if that can help.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+    /// Where the history of the refusing node begins, if a transaction ended before that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    #[borsh(skip)]
+    pub first_height: Option<Height>,
 }
 
 impl Problem {
     /// A refusal without a time to retry.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), retry_after_ms: None }
+        Self { code, message: message.to_string(), retry_after_ms: None, first_height: None }
     }
 
     /// The same refusal, with a time to retry.

@@ -13,7 +13,7 @@ use marrowgate_api::{
 use marrowgate_types::{Address, ChainId, Genesis, Height, Nonce, Params, Timestamp, TxId};
 
 use crate::tokens::account_path;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// So many fit the 1 MiB that a proxy allows by default.
 const BALANCE_ADDRESSES: usize = 30_000;
@@ -32,7 +32,10 @@ pub enum NonceUse {
     /// This transaction used it.
     By(Box<TransactionInfo>),
     /// It was used by a transaction that ended before this node's history begins.
-    Forgotten,
+    Forgotten {
+        /// It ended before this block, if the node that answered says so.
+        before: Option<Height>,
+    },
 }
 
 fn is_not_held(read: &Result<Balances>) -> bool {
@@ -294,11 +297,11 @@ impl Client {
             .await
         {
             Ok(info) => Ok(NonceUse::By(info)),
-            Err(error) => match error.code() {
-                Some(ErrorCode::NotFound) => Ok(NonceUse::Unused),
-                Some(ErrorCode::HistoryUnavailable) => Ok(NonceUse::Forgotten),
-                _ => Err(error),
-            },
+            Err(Error::Refused(it)) if it.code == ErrorCode::NotFound => Ok(NonceUse::Unused),
+            Err(Error::Refused(it)) if it.code == ErrorCode::HistoryUnavailable => {
+                Ok(NonceUse::Forgotten { before: it.first_height.filter(|it| it.0 > 1) })
+            }
+            Err(error) => Err(error),
         }
     }
 

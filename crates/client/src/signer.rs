@@ -161,7 +161,7 @@ impl Client {
     async fn unused_word(&self, sender: Address, mut draw: impl FnMut() -> Nonce) -> Nonce {
         let (first, once) = (draw(), self.clone().with_patience(Duration::ZERO));
         match tokio::time::timeout(CHECK_TIME, once.nonce_use(sender, first)).await {
-            Ok(Ok(NonceUse::By(_) | NonceUse::Forgotten)) => draw(),
+            Ok(Ok(NonceUse::By(_) | NonceUse::Forgotten { .. })) => draw(),
             _ => first,
         }
     }

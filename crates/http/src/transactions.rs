@@ -9,7 +9,7 @@ use axum::Extension;
 use axum::response::Response;
 use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
-    Bytes, ErrorCode, Failure, Level, Outcome, Outcomes, OutcomesRequest, TransactionInfo,
+    Bytes, ErrorCode, Failure, Level, Outcome, Outcomes, OutcomesRequest, Problem, TransactionInfo,
     TxStatus, Waiting, schema,
 };
 use marrowgate_index::{Found, Snapshot};
@@ -227,8 +227,9 @@ fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply<Sh
             }
         }
         Found::Forgotten => {
-            let message = perhaps_older(snapshot, subject);
-            return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
+            let problem =
+                Problem::new(ErrorCode::HistoryUnavailable, perhaps_older(snapshot, subject));
+            return Err(Problem { first_height: Some(snapshot.first_height()), ..problem }.into());
         }
         Found::Nothing => {
             return Err(Refused::new(ErrorCode::NotFound, unknown(snapshot, subject)));

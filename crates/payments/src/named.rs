@@ -174,8 +174,10 @@ impl Payer<'_> {
             let nonce = borrowed.unwrap_or(derive(key, count).0);
             let user = match self.client.nonce_use(self.signer.address(), nonce).await? {
                 NonceUse::Unused => return Ok(Attempt { nonce, user: None }),
-                NonceUse::Forgotten if self.client.move_to_longest_history().await => continue,
-                NonceUse::Forgotten => return Err(Error::Forgotten(name.into())),
+                NonceUse::Forgotten { .. } if self.client.move_to_longest_history().await => {
+                    continue;
+                }
+                NonceUse::Forgotten { .. } => return Err(Error::Forgotten(name.into())),
                 NonceUse::By(user) => user,
             };
             if paid_nothing(&user, nonce) {

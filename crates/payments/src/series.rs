@@ -90,16 +90,15 @@ impl Payer<'_> {
             let (ended, standing) = match ask(&patient, place).await? {
                 NonceUse::Unused => continue,
                 NonceUse::By(user) if own == Some(user.id) => break,
-                NonceUse::Forgotten if own.is_some() => break,
+                NonceUse::Forgotten { .. } if own.is_some() => break,
                 NonceUse::By(user) if is_void(&patient, &user, nonce).await => match own {
                     Some(_) => break,
                     None => continue,
                 },
                 NonceUse::By(user) => (user.ended_height, self.in_words(&user)),
-                NonceUse::Forgotten => (
-                    Some(patient.status().await?.first_height),
-                    "before this node's history begins".into(),
-                ),
+                NonceUse::Forgotten { before } => {
+                    (before, "before this node's history begins".into())
+                }
             };
             match ended {
                 Some(height) if age(&patient, height).await > Some(RERUN_TIME) => break,

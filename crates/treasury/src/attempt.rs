@@ -133,7 +133,7 @@ async fn taker<T: BorshDeserialize>(
             match reader.client().nonce_use(officer, nonce).await? {
                 NonceUse::Unused => break,
                 NonceUse::By(call) if is_taken::<T>(&call) => takers.push(*call),
-                NonceUse::By(_) | NonceUse::Forgotten => {}
+                NonceUse::By(_) | NonceUse::Forgotten { .. } => {}
             }
         }
     }
@@ -186,7 +186,7 @@ async fn latest(
             NonceUse::By(call) if !call.outcome().has_ended_at(Level::Final) => {
                 client.wait(call.id, Wait::FINAL, |_| {}).await?;
             }
-            NonceUse::By(_) | NonceUse::Forgotten => {}
+            NonceUse::By(_) | NonceUse::Forgotten { .. } => {}
         }
         nonce.0 += 1;
     }

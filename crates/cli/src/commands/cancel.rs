@@ -54,7 +54,7 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
             Some(settled) => return settled,
             None => refuse_if_ended(user)?,
         },
-        Ok(NonceUse::Forgotten) => bail!(
+        Ok(NonceUse::Forgotten { .. }) => bail!(
             "it is too late to cancel: nonce {nonce} was used before this node's history begins"
         ),
         Ok(NonceUse::Unused) | Err(_) => {}

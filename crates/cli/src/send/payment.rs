@@ -308,7 +308,7 @@ impl Session<'_> {
             }
             Ok(NonceUse::By(user)) => show::standing(&user),
             Ok(NonceUse::Unused) => "no block holds it yet".into(),
-            Ok(NonceUse::Forgotten) => format!(
+            Ok(NonceUse::Forgotten { .. }) => format!(
                 "it ended before this node's history begins, so ask an archive or delete {:?}",
                 note.path()
             ),
