@@ -1,20 +1,19 @@
-//! Views, simulations and calls of the contracts that members may use.
+//! The contracts that members may use, and their simulations and calls.
 
 use std::sync::Arc;
 
 use axum::body::Body;
-use marrowgate_abi::{Interface, Method, Type};
+use marrowgate_abi::{Interface, Method};
 use marrowgate_api::{Bytes, CallRequest, ContractInfo, ErrorCode};
 use marrowgate_treasury::{CashOut, Who, strands_money};
 use marrowgate_types::{Address, Units, encode};
-use serde_json::{Value, json};
 
 use crate::Gateway;
 use crate::nodes::{Answer, Lane};
 use crate::passes::Caller;
 use crate::reply::{Refusal, Reply, keep};
 use crate::request::{Asked, bad_body, receive};
-use crate::table::{self, Fields, Methods, Standing, Use};
+use crate::table::{self, Methods, Standing, Use, fits_a_token};
 
 /// No listed method needs more, and a node runs this many without a turn in its lane for long runs.
 const MAX_UNITS: Units = Units(100_000);
@@ -41,8 +40,17 @@ impl Gateway {
         served.ok_or_else(|| Refusal::of(ErrorCode::NotFound))
     }
 
-    fn use_of(&self, contract: Address, method: &str) -> Reply<Use> {
-        self.methods_of(contract).and_then(|it| it.use_of(method)).ok_or_else(not_for_members)
+    /// Anyone may have written a token, so its method must also have the table's form.
+    pub(crate) async fn use_of(&self, contract: Address, method: &str) -> Reply<Use> {
+        let listed = self.methods_of(contract).and_then(|it| it.use_of(method));
+        let how = listed.ok_or_else(not_for_members)?;
+        if self.tokens.contains(&contract) && !fits_a_token(&self.method(contract, method).await?) {
+            return Err(Refusal::denied(
+                "the gateway passes on only a token's view `balance` that takes one address and gives a \
+                 number, and its `send` that takes one address and gives nothing",
+            ));
+        }
+        Ok(how)
     }
 
     async fn contract_info(&self, contract: Address) -> Reply<ContractInfo> {
@@ -77,54 +85,12 @@ impl Gateway {
         self.interfaces.get(contract, read).await
     }
 
-    async fn method(&self, contract: Address, name: &str) -> Reply<Method> {
+    pub(crate) async fn method(&self, contract: Address, name: &str) -> Reply<Method> {
         let interface = self.interface(contract).await?;
         // Programs tell a module of an earlier release by these words, as they do at a node.
         let lacks =
             |_| Refusal::new(ErrorCode::CallFailed, format!("the contract has no method {name:?}"));
         interface.method(name).cloned().map_err(lacks)
-    }
-
-    pub(crate) async fn view(&self, asked: &Asked<'_>, body: Body, mut caller: Caller) -> Reply {
-        let (contract, account) = (self.contract_of(asked)?, caller.pass.account);
-        let CallRequest { method, input, args, .. } =
-            serde_json::from_slice(&receive(body).await?).map_err(bad_body)?;
-        let how = self.use_of(contract, &method)?;
-        let (least, own) = match how {
-            Use::Shared(least) => (least, None),
-            Use::OfAccount(least, argument) => (least, Some(argument)),
-            Use::OfPerson => (Standing::Holder, Some("who")),
-            Use::Call | Use::CallOnCashOut => return Err(not_for_members()),
-        };
-        self.check(&mut caller, least, asked.value("min_height")?).await?;
-        let described = self.method(contract, &method).await?;
-        let given = match input {
-            Some(input) => described.decode_input(&input).map_err(bad_body)?,
-            None => args.unwrap_or_default(),
-        };
-        let mut args = serde_json::Map::new();
-        for field in &described.inputs {
-            let mut value = given.get(&field.name).cloned();
-            if own == Some(&field.name) {
-                let is_plain = field.ty == Type::Address;
-                let own = if is_plain { json!(account) } else { json!({ "Address": account }) };
-                // To answer about the member instead would pass their answer off as another's.
-                if value.replace(own.clone()).is_some_and(|given| given != own) {
-                    return Err(Refusal::not_own());
-                }
-            }
-            args.extend(value.map(|value| (field.name.clone(), value)));
-        }
-        if how == Use::OfPerson {
-            self.require_person(account).await?;
-        }
-        let id = args.get("id").and_then(Value::as_str).unwrap_or_default().to_owned();
-        let call = CallRequest { args: Some(args.into()), ..as_member(account, method) };
-        let Answer { mut value, freshness, .. } = self.run(asked, &call, &table::VIEW).await?;
-        if contract == self.treasury.ballots {
-            self.hide_shares(&described, &id, &mut value).await?;
-        }
-        Ok(freshness.json(&value))
     }
 
     pub(crate) async fn simulate(
@@ -139,7 +105,7 @@ impl Gateway {
         if named.is_some_and(|it| it != account) {
             return Err(Refusal::not_own());
         }
-        self.use_of(contract, &method)?;
+        self.use_of(contract, &method).await?;
         self.check(&mut caller, Standing::Holder, asked.value("min_height")?).await?;
         let described = self.method(contract, &method).await?;
         let (args, bytes) = match input {
@@ -153,19 +119,9 @@ impl Gateway {
         let input = args.is_none().then_some(Bytes(bytes));
         let max_units = Some(max_units.unwrap_or(MAX_UNITS).min(MAX_UNITS));
         let call = CallRequest { input, args, value, tip, max_units, ..as_member(account, method) };
-        let Answer { value, freshness, .. } = self.run(asked, &call, &table::SIMULATION).await?;
+        let Answer { mut value, freshness, .. } = self.nodes.run(&asked.route(&[])?, &call).await?;
+        keep(&mut value, &table::SIMULATION);
         Ok(freshness.json(&value))
-    }
-
-    async fn run(
-        &self,
-        asked: &Asked<'_>,
-        call: &CallRequest,
-        fields: &Fields,
-    ) -> Reply<Answer<Value>> {
-        let mut answer = self.nodes.run(&asked.route(&[])?, call).await?;
-        keep(&mut answer.value, fields);
-        Ok(answer)
     }
 
     /// Refuses a call that `account` may neither send nor simulate.
@@ -176,7 +132,7 @@ impl Gateway {
         method: &str,
         input: &[u8],
     ) -> Reply<()> {
-        match self.use_of(contract, method)? {
+        match self.use_of(contract, method).await? {
             Use::Call => Ok(()),
             // How the call fails would show what has become of another's cash-out.
             Use::CallOnCashOut => {
@@ -195,11 +151,11 @@ impl Gateway {
                     skip += page.len() as u32;
                 }
             }
-            Use::Shared(_) | Use::OfAccount(..) | Use::OfPerson => Err(not_for_members()),
+            Use::Shared(..) | Use::OfAccount(..) | Use::OfPerson(_) => Err(not_for_members()),
         }
     }
 }
 
-fn as_member(account: Address, method: String) -> CallRequest {
+pub(crate) fn as_member(account: Address, method: String) -> CallRequest {
     CallRequest { method, caller: Some(account), max_units: Some(MAX_UNITS), ..Default::default() }
 }

@@ -4,7 +4,7 @@
 //! - It serves only what its table allows, and shows a [pass](marrowgate_api::Pass) only its
 //!   own account.
 //! - It forwards nothing as it was received. It builds each request to a node, and copies only named
-//!   fields and fixed messages into a reply.
+//!   fields and fixed messages into a reply. A view's output is decoded and built anew.
 //! - It keeps nothing that it cannot lose, so any number of gateways can serve one address.
 
 mod connections;
@@ -19,8 +19,10 @@ mod records;
 mod reply;
 mod request;
 mod results;
+mod statements;
 mod submit;
 mod table;
+mod views;
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;

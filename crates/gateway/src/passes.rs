@@ -17,6 +17,7 @@ use crate::limits::Party;
 use crate::nodes::Lane;
 use crate::reply::{Refusal, Reply};
 use crate::table::Standing;
+use crate::views::decode;
 
 /// About 300 bytes each.
 const MAX_ADMITTED: usize = 500_000;
@@ -179,6 +180,6 @@ impl Gateway {
     ) -> Reply<T> {
         let route = format!("/v1/contracts/{contract}/view?at=confirmed");
         let View { output, .. } = self.nodes.run(&route, call).await?.value;
-        borsh::from_slice(&output).map_err(|_| Refusal::of(ErrorCode::Internal))
+        decode(&output)
     }
 }

@@ -17,6 +17,7 @@ use crate::table::Fields;
 
 /// The headers in which a node says what its reply rests on.
 const FRESHNESS: [&str; 4] = [header::HEIGHT, header::FINAL_HEIGHT, header::AGE_MS, header::STALE];
+const MEMO_EVENT: &str = "Memo";
 const RETRY: Duration = Duration::from_millis(250);
 
 pub(crate) type Reply<T = Response> = Result<T, Refusal>;
@@ -151,11 +152,13 @@ pub(crate) fn in_fixed_words(problem: &Problem) -> Problem {
     let retry = problem.code.is_temporary().then_some(RETRY.as_millis() as u64);
     Problem {
         retry_after_ms: problem.retry_after_ms.or(retry),
+        first_height: problem.first_height,
         ..Problem::new(problem.code, message)
     }
 }
 
-/// Drops all of an object, or of each in a list, but the `fields` and the marks of a stale answer.
+/// Drops all of an object, or of each in a list, but the `fields` and the marks of a stale answer. Of a
+/// call's events it keeps only the memos.
 pub(crate) fn keep(value: &mut Value, fields: &Fields) {
     match value {
         Value::Array(items) => items.iter_mut().for_each(|item| keep(item, fields)),
@@ -163,6 +166,10 @@ pub(crate) fn keep(value: &mut Value, fields: &Fields) {
             let part = fields.parts.iter().find(|it| it.0 == name);
             part.into_iter().for_each(|(_, fields)| keep(value, fields));
             let name = name.as_str();
+            // A token's own events may say what the recipient now holds.
+            if let ("events", Value::Array(events)) = (name, value) {
+                events.retain(|it| it["name"] == MEMO_EVENT);
+            }
             part.is_some() || fields.whole.contains(&name) || matches!(name, "stale" | "age_ms")
         }),
         _ => *value = Value::Null,

@@ -3,62 +3,51 @@
 //! An open ballot adds up its voters' shares even if they do not count. Two such ballots whose voters differ
 //! by one member would show what that member holds.
 
-use borsh::BorshDeserialize;
-use marrowgate_abi::Method;
-use marrowgate_api::{Bytes, CallRequest, ErrorCode};
+use marrowgate_api::{CallRequest, ErrorCode};
 use marrowgate_treasury::{Ballot, BallotDetails, Tally};
 use marrowgate_types::encode;
-use serde_json::{Value, json};
 
 use crate::Gateway;
 use crate::reply::{Refusal, Reply};
-
-fn decode<T: BorshDeserialize>(view: &Value) -> Reply<T> {
-    let output = serde_json::from_value(view["output"].clone()).ok();
-    let decoded = output.and_then(|Bytes(it)| borsh::from_slice(&it).ok());
-    decoded.ok_or_else(|| Refusal::of(ErrorCode::Internal))
-}
+use crate::views::decode;
 
 impl Gateway {
-    /// Puts 0 for such shares in what the ballots' `method` has answered about the ballot `id`, or about all.
+    /// What the ballots' `method` has answered about the ballot `id`, or about all, with 0 for such shares.
     pub(crate) async fn hide_shares(
         &self,
-        method: &Method,
+        method: &str,
         id: &str,
-        view: &mut Value,
-    ) -> Reply<()> {
-        let output = match method.name.as_str() {
+        output: &[u8],
+    ) -> Reply<Vec<u8>> {
+        Ok(match method {
             "details" => {
-                let mut details: BallotDetails = decode(view)?;
+                let mut details: BallotDetails = decode(output)?;
                 if let Some(result) = details.result.as_mut().filter(|_| !details.rules.by_shares) {
                     (result.turnout.shares, result.abstained.shares) = (0, 0);
                 }
                 encode(&details)
             }
             "counts" => {
-                let mut tally: Option<Tally> = decode(view)?;
+                let mut tally: Option<Tally> = decode(output)?;
                 self.hide_in(id, &mut tally).await?;
                 encode(&tally)
             }
             "ballot" => {
-                let mut ballot: Option<Ballot> = decode(view)?;
+                let mut ballot: Option<Ballot> = decode(output)?;
                 if let Some(Ballot { tally, .. }) = &mut ballot {
                     self.hide_in(id, tally).await?;
                 }
                 encode(&ballot)
             }
             "ballots" => {
-                let mut ballots: Vec<Ballot> = decode(view)?;
+                let mut ballots: Vec<Ballot> = decode(output)?;
                 for Ballot { id, tally, .. } in &mut ballots {
                     self.hide_in(id, tally).await?;
                 }
                 encode(&ballots)
             }
-            _ => return Ok(()),
-        };
-        let result = method.decode_output(&output).map_err(|_| Refusal::of(ErrorCode::Internal))?;
-        (view["output"], view["result"]) = (json!(Bytes(output)), result);
-        Ok(())
+            _ => return Err(Refusal::of(ErrorCode::Internal)),
+        })
     }
 
     async fn hide_in(&self, id: &str, tally: &mut Option<Tally>) -> Reply<()> {

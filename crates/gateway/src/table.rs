@@ -4,7 +4,15 @@
 //! compile until [`kind_of`] has it. A test fails until each route of a node is in [`ROUTES`], and
 //! each method of a treasury is in its contract's list.
 
-use marrowgate_types::{Action, Call, KeyChange};
+use marrowgate_abi::{Kind as MethodKind, Method, Type};
+use marrowgate_treasury::secret::{Meeting, SealedTally, SecretBallot};
+use marrowgate_treasury::{
+    self as treasury, CashOut, CashOutTerms, Digest, Identity, LastVote, Member,
+};
+use marrowgate_types::{Action, Address, Call, KeyChange};
+
+use crate::reply::Reply;
+use crate::views::whole;
 
 /// Who is asking. Each may do all that those before it may.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,13 +125,12 @@ mod replies {
         "reserved", "callable", "interface",
     ]);
     pub(crate) const CODE: Fields = fields(&["height", "code"]);
-    pub(crate) const VIEW: Fields = fields(&["height", "output", "result"]);
     pub(crate) const SIMULATION: Fields = fields(&[
         "height", "output", "result", "failure", "events", "more_events", "units", "memory_bytes",
         "max_memory_mib", "fee", "blocks", "blocks_now", "blocks_unextended", "credits", "paid",
     ]);
 }
-pub(crate) use replies::{SIMULATION, TRANSACTION, VIEW};
+pub(crate) use replies::{SIMULATION, TRANSACTION};
 
 /// Every route of a node, by its method and its path in the OpenAPI document.
 #[rustfmt::skip]
@@ -196,15 +203,26 @@ pub fn serves(method: &str, path: &str) -> Option<bool> {
     Some(!matches!(access, Access::Denied))
 }
 
+/// How a member's reply is built from a view's output.
+#[derive(Clone, Copy)]
+pub(crate) enum Output {
+    /// By a function that knows its type, and keeps every field.
+    Whole(fn(&[u8]) -> Reply<Vec<u8>>),
+    /// As a ballot's [result](crate::results).
+    Result,
+    /// As a [statement](crate::statements).
+    Statement,
+}
+
 /// What a member may do with a contract's method.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(crate) enum Use {
     /// A view that gives everyone the same answer, with nothing of any one member in it.
-    Shared(Standing),
-    /// A view of the one address that this argument names, which must be the pass's account.
-    OfAccount(Standing, &'static str),
+    Shared(Standing, Output),
+    /// A view of the one address among its arguments, which must be the pass's account.
+    OfAccount(Standing, Output),
     /// A view of the person whom `who` leads to. The account must be theirs, and not retired.
-    OfPerson,
+    OfPerson(Output),
     /// A call whose result and failures concern only its caller.
     Call,
     /// A call whose argument is the number of a cash-out, which must be the member's.
@@ -227,10 +245,10 @@ impl Methods {
 #[rustfmt::skip]
 pub(crate) const FUND: Methods = Methods {
     allowed: &[
-        ("ballots", Use::Shared(Standing::Invited)),
-        ("cash_out_terms", Use::Shared(Standing::Holder)),
-        ("statement", Use::OfPerson),
-        ("cash_outs_of", Use::OfPerson),
+        ("ballots", Use::Shared(Standing::Invited, Output::Whole(whole::<Option<Address>>))),
+        ("cash_out_terms", Use::Shared(Standing::Holder, Output::Whole(whole::<Option<CashOutTerms>>))),
+        ("statement", Use::OfPerson(Output::Statement)),
+        ("cash_outs_of", Use::OfPerson(Output::Whole(whole::<Vec<CashOut>>))),
         ("cash_out", Use::Call),
         ("cancel_cash_out", Use::CallOnCashOut),
     ],
@@ -250,8 +268,8 @@ pub(crate) const FUND: Methods = Methods {
 #[rustfmt::skip]
 pub(crate) const REGISTER: Methods = Methods {
     allowed: &[
-        ("member", Use::OfAccount(Standing::Invited, "who")),
-        ("identity", Use::OfPerson),
+        ("member", Use::OfAccount(Standing::Invited, Output::Whole(whole::<Option<Member>>))),
+        ("identity", Use::OfPerson(Output::Whole(whole::<Option<Identity>>))),
     ],
     denied: &[
         "approve", "approve_on", "basis", "cash_out_offer", "enter_on", "excerpt", "fate", "former",
@@ -266,22 +284,22 @@ pub(crate) const REGISTER: Methods = Methods {
 #[rustfmt::skip]
 pub(crate) const BALLOTS: Methods = Methods {
     allowed: &[
-        ("ballots", Use::Shared(Standing::Holder)),
-        ("ballot", Use::Shared(Standing::Holder)),
-        ("details", Use::Shared(Standing::Holder)),
-        ("counts", Use::Shared(Standing::Holder)),
-        ("struck", Use::Shared(Standing::Holder)),
-        ("candidates", Use::Shared(Standing::Holder)),
-        ("deadline", Use::Shared(Standing::Holder)),
-        ("secret", Use::Shared(Standing::Holder)),
-        ("sealed", Use::Shared(Standing::Holder)),
-        ("meeting", Use::Shared(Standing::Holder)),
-        ("shares", Use::Shared(Standing::Holder)),
-        ("tracker", Use::OfPerson),
-        ("standing", Use::OfPerson),
-        ("standing_is_unknown", Use::OfPerson),
-        ("marks", Use::OfPerson),
-        ("last_vote", Use::OfPerson),
+        ("ballots", Use::Shared(Standing::Holder, Output::Result)),
+        ("ballot", Use::Shared(Standing::Holder, Output::Result)),
+        ("details", Use::Shared(Standing::Holder, Output::Result)),
+        ("counts", Use::Shared(Standing::Holder, Output::Result)),
+        ("struck", Use::Shared(Standing::Holder, Output::Whole(whole::<u64>))),
+        ("candidates", Use::Shared(Standing::Holder, Output::Whole(whole::<Vec<String>>))),
+        ("deadline", Use::Shared(Standing::Holder, Output::Whole(whole::<Option<u64>>))),
+        ("secret", Use::Shared(Standing::Holder, Output::Whole(whole::<Option<SecretBallot>>))),
+        ("sealed", Use::Shared(Standing::Holder, Output::Whole(whole::<Option<SealedTally>>))),
+        ("meeting", Use::Shared(Standing::Holder, Output::Whole(whole::<Option<Meeting>>))),
+        ("shares", Use::Shared(Standing::Holder, Output::Whole(whole::<Option<Vec<Digest>>>))),
+        ("tracker", Use::OfPerson(Output::Whole(whole::<Option<Digest>>))),
+        ("standing", Use::OfPerson(Output::Whole(whole::<Option<treasury::Standing>>))),
+        ("standing_is_unknown", Use::OfPerson(Output::Whole(whole::<bool>))),
+        ("marks", Use::OfPerson(Output::Whole(whole::<Option<Vec<u16>>>))),
+        ("last_vote", Use::OfPerson(Output::Whole(whole::<Option<LastVote>>))),
         ("vote", Use::Call),
         ("cast_vote", Use::Call),
         ("cast_marks", Use::Call),
@@ -300,9 +318,34 @@ pub(crate) const BALLOTS: Methods = Methods {
 
 /// A token that the operator has named, with the methods of `examples/token`.
 pub(crate) const TOKEN: Methods = Methods {
-    allowed: &[("balance", Use::OfAccount(Standing::Holder, "of")), ("send", Use::Call)],
+    allowed: &[
+        ("balance", Use::OfAccount(Standing::Holder, Output::Whole(|number| Ok(number.into())))),
+        ("send", Use::Call),
+    ],
     denied: &[],
 };
+
+/// Whether a token's `balance` is a number about one address, or its `send` tells nothing of the recipient.
+pub(crate) fn fits_a_token(Method { name, kind, inputs, output }: &Method) -> bool {
+    let mut named = inputs.iter().map(|it| &it.ty).filter(|it| names_a_member(it));
+    let names_one = named.next() == Some(&Type::Address) && named.next().is_none();
+    let is_number = matches!(output, Type::U32 | Type::U64 | Type::U128 | Type::Amount);
+    match (name.as_str(), kind) {
+        ("balance", MethodKind::View) => names_one && inputs.len() == 1 && is_number,
+        ("send", MethodKind::Call) => names_one && *output == Type::Unit,
+        _ => false,
+    }
+}
+
+pub(crate) fn names_a_member(ty: &Type) -> bool {
+    match ty {
+        Type::Address => true,
+        Type::List(inner) | Type::Option(inner) => names_a_member(inner),
+        Type::Tuple(parts) => parts.iter().any(names_a_member),
+        Type::Struct(fields) | Type::Enum(fields) => fields.iter().any(|it| names_a_member(&it.ty)),
+        _ => false,
+    }
+}
 
 /// What a transaction needs to be passed on.
 pub(crate) enum Kind<'a> {
@@ -348,21 +391,49 @@ pub(crate) fn kind_of(action: &Action) -> Kind<'_> {
 
 #[cfg(test)]
 mod tests {
-    use marrowgate_abi::{Interface, Kind, Type};
+    use std::collections::BTreeSet;
+
+    use marrowgate_abi::{Interface, Kind};
     use marrowgate_treasury::Part;
 
     use super::*;
 
-    fn names_a_member(ty: &Type) -> bool {
+    /// Every field and case in the outputs of the allowed views and calls, as it was judged.
+    const JUDGED: &str = include_str!("judged.txt");
+
+    fn add_names(ty: &Type, names: &mut BTreeSet<String>) {
         match ty {
-            Type::Address => true,
-            Type::List(inner) | Type::Option(inner) => names_a_member(inner),
-            Type::Tuple(parts) => parts.iter().any(names_a_member),
-            Type::Struct(fields) | Type::Enum(fields) => {
-                fields.iter().any(|it| names_a_member(&it.ty))
-            }
-            _ => false,
+            Type::List(inner) | Type::Option(inner) => add_names(inner, names),
+            Type::Tuple(parts) => parts.iter().for_each(|it| add_names(it, names)),
+            Type::Struct(fields) | Type::Enum(fields) => fields.iter().for_each(|it| {
+                names.insert(it.name.clone());
+                add_names(&it.ty, names);
+            }),
+            _ => {}
         }
+    }
+
+    #[test]
+    fn every_field_that_reaches_a_member_has_been_judged() {
+        let mut unjudged = Vec::new();
+        for (part, methods) in
+            [(Part::Fund, FUND), (Part::Register, REGISTER), (Part::Ballots, BALLOTS)]
+        {
+            let interface = Interface::of_module(part.code()).unwrap().unwrap();
+            for (method, _) in methods.allowed {
+                let (start, mut names) = (format!("{part:?}.{method}:"), BTreeSet::new());
+                add_names(&interface.method(method).unwrap().output, &mut names);
+                let judged = JUDGED.lines().find_map(|it| it.strip_prefix(&start)).unwrap_or("");
+                names.retain(|name| !judged.split(' ').any(|it| it == name));
+                let line = format!("{start} {}", Vec::from_iter(names.iter().cloned()).join(" "));
+                unjudged.extend((!names.is_empty()).then_some(line));
+            }
+        }
+        let unjudged = unjudged.join("\n");
+        assert!(
+            unjudged.is_empty(),
+            "if none tells of another member, add to judged.txt:\n{unjudged}"
+        );
     }
 
     #[test]
@@ -380,9 +451,8 @@ mod tests {
                 let named = method.inputs.iter().filter(|it| names_a_member(&it.ty));
                 let named = Vec::from_iter(named.map(|it| it.name.as_str()));
                 let expected = match methods.use_of(&method.name) {
-                    Some(Use::Shared(_)) => (Kind::View, vec![]),
-                    Some(Use::OfAccount(_, argument)) => (Kind::View, vec![argument]),
-                    Some(Use::OfPerson) => (Kind::View, vec!["who"]),
+                    Some(Use::Shared(..)) => (Kind::View, vec![]),
+                    Some(Use::OfAccount(..) | Use::OfPerson(_)) => (Kind::View, vec!["who"]),
                     Some(Use::Call | Use::CallOnCashOut) => (Kind::Call, vec![]),
                     None if methods.denied.contains(&method.name.as_str()) => continue,
                     None => {

@@ -178,18 +178,83 @@ fn masked(value: &Value, names: &BTreeMap<String, String>) -> Value {
         Value::Object(fields) => {
             let alike =
                 fields.iter().filter(|(name, _)| !UNLIKE.iter().any(|it| name.contains(it)));
-            Value::Object(alike.map(|(name, it)| (name.clone(), masked(it, names))).collect())
+            // Guesses can be tried against these, so they must be alike as they are.
+            let shown = |name: &str, it: &Value| match name {
+                "root" | "seal" => it.clone(),
+                _ => masked(it, names),
+            };
+            Value::Object(alike.map(|(name, it)| (name.clone(), shown(name, it))).collect())
         }
         other => other.clone(),
     }
 }
 
+/// A token whose `balance` does not call its argument `of`. Its `send` sets the recipient's balance, and
+/// says in an event what that was.
+fn token_module() -> Vec<u8> {
+    let argument = |name, ty| json!({ "name": name, "type": ty });
+    let (to, amount) = (argument("holder", "address"), argument("amount", "u128"));
+    let interface = json!({ "version": 1, "events": [argument("Held", "u128")], "methods": [
+        { "name": "send", "kind": "call", "inputs": [to, amount], "output": "unit" },
+        { "name": "balance", "kind": "view", "inputs": [to], "output": "u128" },
+    ] });
+    let text = format!(
+        r#"(module
+  (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
+  (import "marrowgate" "output" (func $output (param i32 i32)))
+  (import "marrowgate" "event" (func $emit (param i32 i32 i32 i32)))
+  (import "marrowgate" "storage_get" (func $get (param i32 i32 i32 i32 i32) (result i32)))
+  (import "marrowgate" "storage_set" (func $set (param i32 i32 i32 i32)))
+  (@custom "marrowgate.interface" {:?})
+  (memory (export "memory") 1)
+  (data (i32.const 96) "Held")
+  (func $read (drop (call $input (i32.const 0) (i32.const 48)))
+    (drop (call $get (i32.const 0) (i32.const 0) (i32.const 32) (i32.const 64) (i32.const 16))))
+  (func (export "send") (call $read)
+    (call $emit (i32.const 96) (i32.const 4) (i32.const 64) (i32.const 16))
+    (call $set (i32.const 0) (i32.const 32) (i32.const 32) (i32.const 16)))
+  (func (export "balance") (call $read) (call $output (i32.const 64) (i32.const 16))))"#,
+        interface.to_string()
+    );
+    wat::parse_str(text).unwrap()
+}
+
+/// Pays lists and a dividend by bank, of which a file comes back. Only Ada's part is alike in both worlds.
+fn pay_lists(door: &Door, world: usize) {
+    let (other, amount) = [("ben", 2), ("cy", 5)][world];
+    door.office.run("ann", &format!("transfer {} 100", door.treasury.fund));
+    let pay = |id: &str, rows: &str, total: u32| {
+        door.office.write("list.csv", &format!("member,amount\n{rows}"));
+        let count = rows.lines().count();
+        door.board("pay", &format!("list.csv --id {id} --rows {count} --total {total}"));
+    };
+    (0..=world)
+        .for_each(|it| pay(&format!("hardship{it}"), &format!("{other},{amount}\n"), amount));
+    pay("shared", &format!("ada,1\n{other},{amount}\n"), 1 + amount);
+    let details = format!("ada,Ada,NL91ABNA0417164300\n{other},Other,BE68539007547034\n");
+    door.office.write("details.csv", &format!("member,name,iban\n{details}"));
+    let bank = "--bank details.csv --bank-rows 2 --payer Co-op --iban DE89370400440532013000";
+    door.board("dividend", &format!("40 --id banked --new 2 {bank}"));
+    let files = door.board("bank files", "--id banked --out files");
+    let file = files["files"][0]["path"].as_str().unwrap();
+    door.board("bank return", &format!("--of banked --rejected {file} --id back"));
+}
+
 /// What Ada is told at the gateway, and what she would be told at a node, when she asks every route and
 /// every method about herself and about the others. `world` decides what those others hold and do.
 fn all_that_ada_can_learn(world: usize) -> [BTreeMap<String, (u16, Value)>; 2] {
-    let door = Door::open(1, [[1, 7], [5, 3]][world]);
+    let mut door = Door::open(1, [[1, 7], [5, 3]][world]);
     let (Treasury { fund, register, ballots }, [ada, ben, cy]) =
         (door.treasury, ["ada", "ben", "cy"].map(|id| door.accounts[id]));
+    std::fs::write(door.office.dir().join("token.wasm"), token_module()).unwrap();
+    let deployed = door.office.run("ann", "contract deploy token.wasm");
+    let token = deployed["contract"].as_str().unwrap();
+    let send = |to, amount| json!({ "holder": to, "amount": format!("{amount}") });
+    for (to, amount) in [(ada, 9), (ben, 3 + world), (cy, 3 + world)] {
+        door.office.run("ann", &format!("contract call {token} send {}", send(to, amount)));
+    }
+    door.start(&format!("--rate 100000 --proxy 127.0.0.1 --token {token}"));
+    pay_lists(&door, world);
     door.board("bank offer", "--currency EUR");
     door.board("ballot open", "--id first Bakery?");
     ["ada", "ben"].into_iter().chain((world == 1).then_some("cy")).for_each(|id| door.claim(id));
@@ -226,6 +291,19 @@ fn all_that_ada_can_learn(world: usize) -> [BTreeMap<String, (u16, Value)>; 2] {
     probes.insert("balances".into(), ("/v1/balances".into(), Some(json!({ "addresses": [ben] }))));
     probes
         .insert("outcomes".into(), ("/v1/outcomes".into(), Some(json!({ "ids": [other["id"]] }))));
+    let sent = door.as_member("ada", &format!("contract call {token} send {}", send(cy, 1)));
+    let path = format!("/v1/transactions/{}", sent["id"].as_str().unwrap());
+    probes.insert("token's receipt".into(), (path, None));
+    for (name, holder) in &subjects[..2] {
+        for (how, method, args) in [
+            ("view", "balance", json!({ "holder": holder })),
+            ("simulate", "send", send(*holder, 1)),
+        ] {
+            let body = json!({ "method": method, "args": args, "caller": ada });
+            let path = format!("/v1/contracts/{token}/{how}");
+            probes.insert(format!("token's {method} {name}"), (path, Some(body)));
+        }
+    }
     let abouts = [json!({ "Address": ada }), json!({ "Address": ben }), json!({ "Id": "ben" })];
     for (part, contract) in
         [(Part::Fund, fund), (Part::Register, register), (Part::Ballots, ballots)]
@@ -281,6 +359,10 @@ fn two_chains_that_differ_only_in_other_members_give_one_member_the_same_replies
         "view Register members 0",
         "view Ballots marks 2",
         "simulate Fund cancel_cash_out 0",
+        "view Fund statement 0",
+        "token's balance ben",
+        "token's send ben",
+        "token's receipt",
     ] {
         assert_ne!(node[name], other_node[name], "{name}");
     }
@@ -290,12 +372,17 @@ fn two_chains_that_differ_only_in_other_members_give_one_member_the_same_replies
         "GET /v1/accounts/{address}/history ada own",
         "GET /v1/transactions/{id} ada own",
         "GET /v1/transactions/{id}/signed ada own",
-        "view Fund statement 0",
+        "token's balance ada",
         "view Fund cash_outs_of 0",
         "view Ballots standing 0",
     ] {
         assert_eq!((200, &node[name].1), (gateway[name].0, &gateway[name].1), "{name}");
     }
+    let [shown, all] = [&gateway, &node].map(|it| {
+        let lines = it["view Fund statement 0"].1["result"].as_array().unwrap().iter();
+        Vec::from_iter(lines.map(|it| &it["row"]).filter(|it| !it.is_null()))
+    });
+    assert_eq!((shown.len(), &shown), (4, &all));
 }
 
 #[test]
