@@ -89,6 +89,11 @@ export class Client {
     return this.#genesis;
   }
 
+  /** The timeline that its answers and their heights belong to, once a node has named it. */
+  get timeline(): string | null {
+    return this.#http.nodes.timeline;
+  }
+
   /** A pass that lets whoever shows it read `account` for 15 minutes, at the gateway in use. */
   async signPass(key: SigningKey, account = key.address, invited?: Invited): Promise<api.Hex> {
     // Any answer so far has told the gateway's time.

@@ -33,6 +33,9 @@ const STATUSES: Record<Problem["code"], number> = {
 /** What a node says of itself in the headers of every reply. */
 export interface Standing {
   chain: Hex;
+  /** A node before 0.7.0 names none. */
+  timeline: string | null;
+  isCurrent: boolean;
   confirmed: number;
   final: number;
   ageMs: number;
@@ -66,7 +69,10 @@ function standing(headers: Headers): Standing | null {
   const chain = headers.get("marrowgate-chain");
   const number = (name: string) => Number(headers.get(`marrowgate-${name}`)) || 0;
   const [confirmed, final, ageMs] = [number("height"), number("final-height"), number("age-ms")];
-  return chain ? { chain, confirmed, final, ageMs } : null;
+  const timeline = headers.get("marrowgate-timeline");
+  // A gateway's own refusal says nothing of a node.
+  const isCurrent = headers.has("marrowgate-height") && !headers.has("marrowgate-stale");
+  return chain ? { chain, timeline, isCurrent, confirmed, final, ageMs } : null;
 }
 
 function object(text: string): object | null {

@@ -1,5 +1,8 @@
 // The nodes of one chain, and what the client has learnt from them: which to ask first, and the
 // highest heights that any has shown.
+//
+// Those heights hold only within one timeline. The client follows the timeline of the last node that was
+// current, and takes nothing from a stale node of another.
 
 import type { Hex, Level } from "./api.ts";
 import { Endpoint, type Question, type Standing } from "./endpoint.ts";
@@ -18,6 +21,9 @@ export class Nodes {
   readonly #born = performance.now();
   readonly #checks = new Map<Endpoint, Promise<number | null>>();
   #first = 0;
+  #timeline: string | null = null;
+  /** Whether a node on that timeline was current. */
+  #wasCurrent = false;
   #chain: Hex | undefined;
 
   constructor(urls: string | readonly string[]) {
@@ -46,13 +52,26 @@ export class Nodes {
     return allowStale ? heights : { ...heights, max_age_ms };
   }
 
-  /** Takes note of a reply's headers. It throws if they are another chain's. */
-  hear(node: Endpoint, { chain, confirmed, final, ageMs }: Standing): void {
+  get timeline(): string | null {
+    return this.#timeline;
+  }
+
+  /** Takes note of a reply's headers, and says whether it counts. It throws if they are another chain's. */
+  hear(node: Endpoint, { chain, timeline, isCurrent, confirmed, final, ageMs }: Standing): boolean {
     this.#chain ??= chain;
     if (chain !== this.#chain) throw new OtherChain(node.origin, chain, this.#chain);
+    if (timeline && timeline !== this.#timeline) {
+      if (this.#timeline || !(this.#wasCurrent || timeline === "first")) {
+        if (this.#wasCurrent && !isCurrent) return false;
+        [this.heights.confirmed, this.heights.final, this.#wasCurrent] = [0, 0, false];
+      }
+      this.#timeline = timeline;
+    }
+    this.#wasCurrent ||= isCurrent;
     this.reach("confirmed", confirmed);
     this.reach("final", final);
     if (ageMs > LAGGING_MS && node === this.order[0]) this.#seekFresher(node);
+    return true;
   }
 
   reach(level: Level, height: number): void {

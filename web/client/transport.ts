@@ -22,6 +22,8 @@ const SILENCE_MS = { quick: 10_000, slow: 60_000, afterHold: 7_000 };
 const BYTES_PER_MS = 10;
 /** A larger request may be late only because it is slow to send. */
 const LIGHT_BYTES = 16 << 10;
+const OTHER_TIMELINE =
+  "is stale and on another timeline, so it has yet to join a restart or to catch up with one";
 
 export function pause(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve, reject) => {
@@ -243,7 +245,10 @@ export class Transport {
       Math.max(usual, (holdMs ?? 0) + SILENCE_MS.afterHold) + (body?.length ?? 0) / BYTES_PER_MS;
     const demands = flight.timeless ? {} : this.nodes.demands(this.policy.allowStale);
     const query = { ...demands, ...flight.query, hold_ms: holdMs };
-    const onStanding: Question["onStanding"] = (standing) => this.nodes.hear(node, standing);
+    const onStanding: Question["onStanding"] = (standing) => {
+      if (!this.nodes.hear(node, standing) && path !== "/v1/status")
+        throw new Unreachable(`${node.origin} ${OTHER_TIMELINE}`);
+    };
     doubts.count += 1;
     try {
       return await node.ask<T>({ path, query, body, signal, silenceMs, onStanding });

@@ -1,5 +1,5 @@
-// Whether the node still has the final blocks that this page has seen. One that was restored from a
-// backup, with `--trust-disk`, may not.
+// Whether the node still has the final blocks that this page has seen on one timeline. A chain of old rules
+// can go back without beginning another.
 
 import { type BlockSummary, Refused, type Status } from "../client/index.ts";
 import { node } from "./node.ts";
@@ -12,10 +12,12 @@ const GAP_MS = 3_000;
 export class Finality {
   /** The highest final block so far. */
   seen: BlockSummary | null = null;
+  #timeline: string | undefined;
   #looked = 0;
   #inDoubt = false;
 
-  async check({ ready, final }: Status): Promise<"kept" | "gone back" | "rewritten"> {
+  async check({ ready, final, timeline }: Status): Promise<"kept" | "gone back" | "rewritten"> {
+    if (timeline !== this.#timeline) [this.seen, this.#timeline] = [null, timeline];
     const [seen, now] = [this.seen, performance.now()];
     this.#inDoubt ||= now - this.#looked > GAP_MS || !ready;
     this.#looked = now;
@@ -25,20 +27,22 @@ export class Finality {
       this.#inDoubt = true;
       return isFar && ready ? "gone back" : "kept";
     }
-    if (seen && this.#inDoubt && !(await isKept(seen, final))) return "rewritten";
-    [this.seen, this.#inDoubt] = [final, false];
+    const isThere = !(seen && this.#inDoubt) || (await isKept(seen, final));
+    if (isThere === false) return "rewritten";
+    if (isThere) [this.seen, this.#inDoubt] = [final, false];
     return "kept";
   }
 }
 
-async function isKept(seen: BlockSummary, final: BlockSummary): Promise<boolean> {
+/** Null if the node cannot say just now. */
+async function isKept(seen: BlockSummary, final: BlockSummary): Promise<boolean | null> {
   try {
     return (
       (final.height === seen.height ? final : await node.block(seen.height)).hash === seen.hash
     );
   } catch (error) {
-    // It has deleted that block, or cannot serve it. Nothing is known against it.
-    if (error instanceof Refused) return true;
-    throw error;
+    if (!(error instanceof Refused)) throw error;
+    // Otherwise it has deleted that block, or may not show it. Nothing is known against it.
+    return ["not_ready", "busy", "internal"].includes(error.code) ? null : true;
   }
 }

@@ -8,6 +8,7 @@ import { Finality } from "./finality.ts";
 import { count, counted, duration } from "./format.ts";
 import { type Chain, LIVE, node, SLOW, useAnythingOld, useLoad } from "./node.ts";
 import { Notice, Text } from "./parts/basics.tsx";
+import { RecentLoss } from "./parts/loss.tsx";
 
 /** A block or two ahead of finality is the normal course of a round. */
 const LAG_BLOCKS = 3;
@@ -25,6 +26,9 @@ export interface Health {
   trouble: "silent" | "replaced" | "rewritten" | "gone back" | "not ready" | "stalled" | null;
 }
 
+const isOfTimeline = ({ timeline }: { timeline: string }) =>
+  timeline === (node.timeline ?? timeline);
+
 export function useHealth(): Health {
   const rise = useRef({ height: -1, at: 0 });
   // Pages that have been drawn stay, so that a moment's trouble loses nothing that was typed.
@@ -32,7 +36,8 @@ export function useHealth(): Health {
   const finality = useRef(new Finality()).current;
   const load = async () => {
     try {
-      const isDue = performance.now() - (known.current?.at ?? -Infinity) >= SLOW();
+      const { at = -Infinity, terms: last } = known.current ?? {};
+      const isDue = performance.now() - at >= SLOW() || (last && !isOfTimeline(last));
       const asked = isDue
         ? Promise.all([node.genesis(), node.chain(AbortSignal.timeout(SILENCE_MS))])
         : null;
@@ -45,7 +50,7 @@ export function useHealth(): Health {
         const [genesis, terms] = await asked;
         known.current = { genesis, terms, at: now };
       }
-      const history = await finality.check(status);
+      const history = isOfTimeline(status) ? await finality.check(status) : "kept";
       if (history === "rewritten") return history;
       return { status, basis: known.current, stillMs: now - rise.current.at, history };
     } catch (error) {
@@ -151,6 +156,7 @@ export function Banner(health: Health) {
   return (
     <div class="banners">
       <Trouble {...health} />
+      {health.chain && <RecentLoss {...health.chain} />}
       {health.chain && health.trouble !== "silent" && <Lag {...health.chain} />}
     </div>
   );

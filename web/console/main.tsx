@@ -17,7 +17,7 @@ import { useMembership } from "./member/membership.ts";
 import { ForMember } from "./member/parts.tsx";
 import { PayPage, RequestPage, type Terms } from "./member/pay.tsx";
 import { TokenPage, TokensPage } from "./member/tokens.tsx";
-import { ChainContext } from "./node.ts";
+import { ChainContext, node } from "./node.ts";
 import { AccountPage } from "./pages/account.tsx";
 import { BallotPage } from "./pages/ballot.tsx";
 import { BlockPage } from "./pages/block.tsx";
@@ -223,7 +223,8 @@ function Console() {
         <Banner {...health} />
         {!chain && !health.trouble && <p class="soft">Loading…</p>}
         {chain && (
-          <ChainContext.Provider value={chain}>
+          // Nothing that was loaded on one timeline holds on the next.
+          <ChainContext.Provider key={node.timeline} value={chain}>
             {reader && <Warnings member={reader} isJoining={page === "join"} />}
             <Fragment key={hash}>
               <Page hash={hash} home={isHome ? balance : null} />

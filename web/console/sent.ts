@@ -4,7 +4,8 @@
 // sight of none. The notes hold nothing secret: all of it is on the chain for anyone to read.
 //
 // A node that was restored from a backup may have lost what was final. So an outcome from an earlier
-// visit is asked for again, and the note counts only once the node has deleted that block.
+// visit is asked for again, and the note counts only once the node has deleted that block, and no restart
+// may have lost it.
 
 import {
   type Action,
@@ -47,6 +48,8 @@ interface Note {
   tracker?: Hex;
   /** Its final status, which a node that deletes old blocks would forget. */
   ended?: TransactionInfo;
+  /** The timeline of that status. */
+  timeline?: string | null;
   /** Why no node took it. */
   refusal?: string;
 }
@@ -75,8 +78,9 @@ function parse(text: string): Note[] {
 
 const notes = new Watched(recall(SENT, parse) ?? []);
 const sending = new Watched<Hex[]>([]);
-/** The transactions that the node has called final since this page was loaded. */
-const seenFinal = new Set<Hex>();
+/** The transactions that the node has called final since this page was loaded, and on which timeline. */
+const seenFinal = new Map<Hex, string | null>();
+const isSeenFinal = (id: Hex) => seenFinal.get(id) === node.timeline;
 let storable = true;
 
 const latest = () => (storable ? recall(SENT, parse) : null) ?? notes.value;
@@ -95,8 +99,8 @@ function amend(id: Hex, fields: Partial<Note>): void {
 }
 
 function noteEnd(ended: TransactionInfo): void {
-  seenFinal.add(ended.id);
-  amend(ended.id, { ended });
+  seenFinal.set(ended.id, node.timeline);
+  amend(ended.id, { ended, timeline: node.timeline });
 }
 
 /** The same bytes may have been sent before, and a refusal says nothing of that earlier copy. */
@@ -135,7 +139,7 @@ export async function signAndSend(
   rewrite((all) => [...all, { ...about, id, from, nonce: String(transaction.nonce) }]);
   // At a gateway the member is moved when they sign in, and they manage their keys undisturbed.
   const mayMove = !COOPERATIVE && action.type !== "keys" && !given.onEnd;
-  deliver(id, transaction, given.onEnd).then(() => mayMove && seenFinal.has(id) && moveOn(key));
+  deliver(id, transaction, given.onEnd).then(() => mayMove && isSeenFinal(id) && moveOn(key));
 }
 
 async function deliver(id: Hex, transaction: Transaction, onEnd?: OnEnd): Promise<void> {
@@ -168,7 +172,7 @@ async function follow(id: Hex): Promise<[Hex, TransactionInfo | null]> {
   const info = await node.transaction(id);
   const isNoted = latest().some((note) => note.id === id && note.ended);
   if (info?.final) noteEnd(info);
-  else if (isNoted && !seenFinal.has(id)) amend(id, { ended: undefined });
+  else if (isNoted && !isSeenFinal(id)) amend(id, { ended: undefined });
   if (!info) await noteIfOvertaken(id);
   return [id, info];
 }
@@ -181,9 +185,14 @@ export function useAttempts(subject: string, isPrefix = false): Attempt[] {
     ),
     useWatched(sending),
   ];
-  const { first_height } = useChain().status;
-  const isSettled = ({ id, ended }: Note) =>
-    ended !== undefined && (seenFinal.has(id) || (ended.ended_height ?? 0) < first_height);
+  const { status, terms } = useChain();
+  const mayBeLost = ({ ended_height }: TransactionInfo) =>
+    terms.changes.some((it) => it.declares_loss && (it.first_height ?? 0) <= (ended_height ?? 0));
+  const isSettled = ({ id, ended, timeline }: Note) =>
+    ended !== undefined &&
+    (isSeenFinal(id) ||
+      ((ended.ended_height ?? 0) < status.first_height &&
+        (timeline === status.timeline || !mayBeLost(ended))));
   const open = own.filter((note) => !isSettled(note) && !note.refusal).map(({ id }) => id);
   const { value: infos, error } = useLoad(
     async () => new Map(await Promise.all(open.map(follow))),

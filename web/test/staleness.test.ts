@@ -123,9 +123,14 @@ test("a node that was restored from a backup is not believed by the pages that w
     await once(node, "exit");
     await rm(lone.dir, { recursive: true });
   });
-  await tab.see("has gone back from final block");
-  await tab.see("has replaced blocks that were final");
-  await tab.miss("succeeded");
+  for (const _ of ["still open", "reloaded"]) {
+    await tab.see("may have lost later blocks");
+    await tab.see("It may also have been lost when the chain was restarted");
+    await tab.miss(/succeeded|is behind/);
+    await tab.page.reload();
+  }
+  // A client that knew the lost blocks goes on too.
+  assert.equal(await lone.client.transaction(id), null);
 });
 
 test("a figure is as old as the load that brought it, however lately that ended", async (t) => {

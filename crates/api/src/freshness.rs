@@ -8,6 +8,8 @@ use utoipa::{IntoParams, ToSchema};
 pub mod header {
     /// The id of the node's chain.
     pub const CHAIN: &str = "marrowgate-chain";
+    /// The timeline that the node has joined. Heights of two timelines cannot be compared.
+    pub const TIMELINE: &str = "marrowgate-timeline";
     /// The node's confirmed height.
     pub const HEIGHT: &str = "marrowgate-height";
     /// The node's final height.

@@ -10,9 +10,10 @@ use std::time::Duration;
 use eventsource_stream::Eventsource;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use marrowgate_api::{Beat, ErrorCode, Event, EventId, Level, Problem};
-use marrowgate_types::{Address, Height};
+use marrowgate_api::{Beat, ErrorCode, Event, EventId, Level, Problem, header};
+use marrowgate_types::Address;
 use reqwest::Response;
+use reqwest::header::HeaderValue;
 use tokio::time::{sleep, timeout};
 
 use crate::client::Backoff;
@@ -35,26 +36,27 @@ impl Events {
 }
 
 impl Client {
-    /// The confirmed and final blocks above `after`.
-    pub fn block_events(&self, after: Height) -> Events {
-        self.follow(after, "&only=blocks".into())
+    /// The confirmed and final blocks above `after`. That is the last block that the caller has, or
+    /// its height. A bare height is refused if a restart may have discarded that block.
+    pub fn block_events(&self, after: impl Into<EventId>) -> Events {
+        self.follow(after.into(), "&only=blocks".into())
     }
 
     /// The same, with the outcomes of each final block ahead of it.
-    pub fn events(&self, after: Height) -> Events {
-        self.follow(after, String::new())
+    pub fn events(&self, after: impl Into<EventId>) -> Events {
+        self.follow(after.into(), String::new())
     }
 
     /// The same, with only the outcomes of what `addresses` sent, were sent or were called for, and
     /// of the calls that may have paid them.
-    pub fn events_of(&self, addresses: &[Address], after: Height) -> Events {
+    pub fn events_of(&self, addresses: &[Address], after: impl Into<EventId>) -> Events {
         let addresses: Vec<_> = addresses.iter().map(Address::to_string).collect();
-        self.follow(after, format!("&address={}", addresses.join(",")))
+        self.follow(after.into(), format!("&address={}", addresses.join(",")))
     }
 
-    fn follow(&self, after: Height, filter: String) -> Events {
+    fn follow(&self, after: EventId, filter: String) -> Events {
         let (client, held, due) = (self.clone(), Vec::new(), VecDeque::new());
-        let (after, backoff) = (after.into(), self.backoff());
+        let backoff = self.backoff();
         let follower = Follower { client, filter, after, connection: None, held, due, backoff };
         let events = stream::unfold(follower, |mut follower| async move {
             Some((follower.next().await, follower))
@@ -78,6 +80,7 @@ struct Follower {
 
 struct Connection {
     node: usize,
+    timeline: Option<HeaderValue>,
     /// Whether its last beat, if any, said that the node is not current. Such a node soon ends its stream.
     is_stale: Option<bool>,
     /// The text of each event.
@@ -115,8 +118,9 @@ impl Follower {
             let response = timeout(OPENING, client.open(node, request)).await;
             let response = response.map_err(|_| stalled(client, node))??;
             let fitness = Fitness::of(response.headers());
+            let timeline = response.headers().get(header::TIMELINE).cloned();
             let (messages, _vigil) = (messages(response), client.nodes.vigil());
-            Ok((Connection { node, is_stale: None, messages, _vigil }, fitness))
+            Ok((Connection { node, timeline, is_stale: None, messages, _vigil }, fitness))
         };
         client.at_fit_node(open).await.result
     }
@@ -150,14 +154,15 @@ impl Follower {
             self.connection = Some(Connection { is_stale: Some(health.stale), ..connection });
             return Ok(());
         }
+        let (seen, timeline) = (&self.client.nodes.seen, connection.timeline.as_ref());
         match self.client.decode_json(text.as_bytes())? {
             event @ Event::Outcomes(_) => self.held.push(event),
             event @ Event::Confirmed(block) => {
-                self.client.nodes.seen.note_block(Level::Confirmed, block.height);
+                seen.note_block(timeline, Level::Confirmed, block.height);
                 self.due.push_back(event);
             }
             event @ Event::Final(block) => {
-                self.client.nodes.seen.note_block(Level::Final, block.height);
+                seen.note_block(timeline, Level::Final, block.height);
                 (self.after, self.backoff) = (block.into(), self.client.backoff());
                 self.due.extend(self.held.drain(..).chain([event]));
             }

@@ -39,6 +39,8 @@ const SECOND_RUN_AFTER: Duration = Duration::from_secs(60);
 const PACKET_BYTES: usize = 1_000;
 const ONLY_SMALL: &str = "it answers small requests, so the link may be too slow for this one, or \
     may lose full-size packets, as a tunnel with a wrong MTU does";
+const OTHER_TIMELINE: &str =
+    "it is stale and on another timeline, so it has yet to join a restart or to catch up with one";
 /// What a try gets once the caller's limit has been spent on silence.
 const LAST_CHANCE: Duration = Duration::from_millis(500);
 /// How often a node that runs a view or a simulation is asked whether it is still there.
@@ -172,7 +174,11 @@ impl Client {
         if !self.nodes.seen.is_our_chain(response.headers()) {
             return Err(Error::OtherChain { url: self.shown(node) });
         }
-        self.nodes.seen.note_reply(response.headers());
+        if !self.nodes.seen.note_reply(response.headers())
+            && !response.url().path().ends_with("/v1/status")
+        {
+            return Err(self.silent(node, OTHER_TIMELINE));
+        }
         Ok(response)
     }
 

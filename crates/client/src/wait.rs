@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use marrowgate_api::{Event, Level, Outcome, TransactionInfo, TxStatus};
+use marrowgate_api::{Event, EventId, Level, Outcome, TransactionInfo, TxStatus};
 use marrowgate_types::{Transaction, TxId};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -73,7 +73,9 @@ struct Alarm<'a> {
 impl<'a> Alarm<'a> {
     async fn set(client: &'a Client) -> Result<Self> {
         let node = client.node();
-        let events = client.block_events(client.status().await?.final_height);
+        let status = client.status().await?;
+        let events =
+            client.block_events(status.r#final.map_or(status.final_height.into(), EventId::from));
         Ok(Self { client, events, node })
     }
 

@@ -9,14 +9,15 @@ use axum::http::header::{
 };
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::response::Response;
-use marrowgate_api::{ErrorCode, Problem, header};
+use marrowgate_api::{Demand, ErrorCode, Problem, header};
 use serde::Serialize;
 use serde_json::Value;
 
 use crate::table::Fields;
 
 /// The headers in which a node says what its reply rests on.
-const FRESHNESS: [&str; 4] = [header::HEIGHT, header::FINAL_HEIGHT, header::AGE_MS, header::STALE];
+const FRESHNESS: [&str; 5] =
+    [header::HEIGHT, header::FINAL_HEIGHT, header::TIMELINE, header::AGE_MS, header::STALE];
 const MEMO_EVENT: &str = "Memo";
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -33,6 +34,15 @@ impl Freshness {
 
     pub(crate) fn is_stale(&self) -> bool {
         self.0[FRESHNESS.len() - 1].is_some()
+    }
+
+    /// Whether the node had the blocks that a member demands, and was current if they ask for that.
+    pub(crate) fn meets(&self, demand: Demand) -> bool {
+        let [height, final_height] =
+            [0, 1].map(|at| self.0[at].as_ref().and_then(|it| it.to_str().ok()?.parse().ok()));
+        height >= Some(demand.min_height.0)
+            && final_height >= Some(demand.min_final_height.0)
+            && !(self.is_stale() && demand.max_age_ms.is_some())
     }
 
     pub(crate) fn reply(self, media_type: &'static str, body: impl Into<Body>) -> Response {

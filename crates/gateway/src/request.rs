@@ -7,9 +7,9 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::request::Parts;
 use bytes::Bytes;
-use marrowgate_api::ErrorCode;
 use marrowgate_api::limits::HOLD_MS;
-use marrowgate_types::{Address, MAX_INPUT_BYTES, TxId};
+use marrowgate_api::{Demand, ErrorCode};
+use marrowgate_types::{Address, Height, MAX_INPUT_BYTES, TxId};
 use tokio::time::timeout;
 
 use crate::reply::{Refusal, Reply};
@@ -68,6 +68,12 @@ impl<'a> Asked<'a> {
 
     pub(crate) fn value<T: FromStr>(&self, name: &str) -> Reply<Option<T>> {
         self.text(name).map(|text| parsed(name, text)).transpose()
+    }
+
+    pub(crate) fn demand(&self) -> Reply<Demand> {
+        let height = |name| self.value(name).map(|it| Height(it.unwrap_or(0)));
+        let (min_height, min_final_height) = (height("min_height")?, height("min_final_height")?);
+        Ok(Demand { min_height, min_final_height, max_age_ms: self.value("max_age_ms")? })
     }
 
     /// For how long a node may hold the request. One that it held longer would look like its silence.

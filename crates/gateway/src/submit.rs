@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
-use marrowgate_api::{BINARY, ErrorCode, JsonTransaction, Submitted, Verdict};
+use marrowgate_api::{BINARY, ErrorCode, JsonTransaction, Problem, Submitted, Verdict};
 use marrowgate_types::{Transaction, encode};
 
 use crate::Gateway;
@@ -44,7 +44,7 @@ impl Gateway {
         for transaction in &transactions {
             self.allow(transaction, &mut caller).await.map_err(Refusal::for_good)?;
         }
-        let until = asked.value("until")?;
+        let (until, demand) = (asked.value("until")?, asked.demand()?);
         let hold_ms = asked.hold_ms()?;
         let terms = Terms {
             until,
@@ -56,6 +56,12 @@ impl Gateway {
 
         // From here on a node may have them, so no refusal but a node's is certain.
         let Told { entries, height, freshness } = self.send(terms, transactions).await?;
+        // A list carries nobody's demands, so they are held against its reply.
+        let is_of_a_block =
+            |it: &Entry| matches!(it, Entry::Status(it) if it["status"] != "pending");
+        if !freshness.meets(demand) && entries.iter().any(is_of_a_block) {
+            return Err(Refusal::as_of(&Problem::new(ErrorCode::InDoubt, ""), freshness));
+        }
         let is_refused = |it: &Entry| it.problem().is_some_and(|it| tells_of_the_account(it.code));
         if entries.iter().any(is_refused) {
             let is_taken = entries.iter().any(|it| it.problem().is_none());

@@ -20,6 +20,15 @@ fn describe(state: &State, (id, proposal): (Hash, Proposal)) -> ProposalInfo {
     }
 }
 
+/// The restarts that have begun a timeline, oldest first.
+pub(super) fn restarts(state: &State) -> Reply<Vec<Restart>> {
+    let mut all = Vec::new();
+    for epoch in state.epochs().all().iter().filter(|it| it.committee.is_restart()) {
+        all.extend(state.handover(epoch.number)?.as_ref().and_then(Handover::restart).cloned());
+    }
+    Ok(all)
+}
+
 fn chain_info(state: &State) -> Reply<ChainInfo> {
     let Epoch { number, committee, params, rules, .. } = &**state.epoch();
     let mut changes = Vec::new();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::http::header::RETRY_AFTER;
 use axum::http::{HeaderName, HeaderValue, Method};
-use marrowgate_api::header::{AGE_MS, CHAIN, FINAL_HEIGHT, HEIGHT, HOLDERS, STALE};
+use marrowgate_api::header::{AGE_MS, CHAIN, FINAL_HEIGHT, HEIGHT, HOLDERS, STALE, TIMELINE};
 use serde::{Deserialize, Serialize};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
@@ -40,7 +40,8 @@ pub(super) fn layer(origins: &[Origin]) -> Option<CorsLayer> {
         true => AllowOrigin::any(),
         false => AllowOrigin::list(origins.iter().flat_map(|it| HeaderValue::from_str(&it.0))),
     };
-    let ours = [CHAIN, HEIGHT, FINAL_HEIGHT, AGE_MS, STALE, HOLDERS].map(HeaderName::from_static);
+    let ours = [CHAIN, TIMELINE, HEIGHT, FINAL_HEIGHT, AGE_MS, STALE, HOLDERS]
+        .map(HeaderName::from_static);
     let layer = CorsLayer::new()
         .allow_origin(allowed)
         .allow_methods([Method::GET, Method::POST])

@@ -3,6 +3,7 @@
 //! A stream is only a position in the chain. Each event is fetched when the client is ready for it,
 //! so a slow client falls behind without holding memory, and any stream resumes from an event's
 //! id. That names its block, so a client that has read blocks which a restart has discarded is refused.
+//! So is one that gives a bare height, if a restart may have discarded a block of that height.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use marrowgate_api::limits::{BEAT_MS, HEARTBEAT_SECONDS, STREAM_ADDRESSES};
 use marrowgate_api::{Beat, BlockSummary, Event, EventId, Level};
 use marrowgate_index::{Latest, Snapshot};
 use marrowgate_replica::Lap;
-use marrowgate_types::{Address, Height};
+use marrowgate_types::{Address, Height, Timeline};
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -33,7 +34,7 @@ use super::feed::{Feed, Piece, message};
 use super::reply::{Refused, Reply};
 use super::request::Query;
 use super::retry::{Fetching, Retries};
-use super::{Api, App, blocks};
+use super::{Api, App, blocks, changes};
 
 /// A stream that has had nothing to tell for this long ends unless its node is current, since a
 /// balancer may then choose a better.
@@ -52,6 +53,10 @@ pub(super) struct Selection {
     /// The last final height that the client has. By default, the latest.
     #[param(value_type = Option<u64>)]
     after: Option<Height>,
+    /// The timeline on which the client read that height. By default, `first`.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    timeline: Timeline,
     /// The id of the last `final` event that the client has. It overrides `after`, and the
     /// `Last-Event-ID` header overrides both.
     resume: Option<String>,
@@ -104,13 +109,14 @@ pub(super) async fn events(
     let resumed = header.or(query.resume.as_deref()).map(str::parse::<EventId>);
     let resumed = resumed.transpose().map_err(Refused::bad_request)?;
     let snapshot = api.snapshot()?;
-    let after = resumed.map(|it| it.height).or(query.after);
-    let after = after.unwrap_or(snapshot.height(Level::Final));
+    let resumed = resumed.or(query.after.map(EventId::from));
+    let after = resumed.map_or(snapshot.height(Level::Final), |it| it.height);
     let mut position = Position {
         latest: api.history.watch(),
         api: api.0.clone(),
         filter: query.filter(&api.feed)?,
-        unchecked: resumed.filter(|it| it.names_block()),
+        unchecked: resumed,
+        timeline: query.timeline,
         sent_final: after,
         sent_records: Some(0),
         sent_confirmed: None,
@@ -165,6 +171,8 @@ struct Position {
     filter: Filter,
     /// The id that the client has resumed from, until this node has seen its block to be final.
     unchecked: Option<EventId>,
+    /// That id's timeline, if it is a bare height.
+    timeline: Timeline,
     sent_final: Height,
     /// How far the next final block's outcomes have been sent, or `None` if all have.
     sent_records: Option<usize>,
@@ -224,7 +232,9 @@ impl Position {
     async fn check_resumed(&mut self, snapshot: &Arc<Snapshot>) -> Reply<()> {
         let Some(id) = self.unchecked else { return Ok(()) };
         let height = id.height.min(snapshot.height(Level::Final));
-        if height > Height::ZERO
+        if !id.names_block() {
+            self.check_timeline(snapshot, id.height)?;
+        } else if height > Height::ZERO
             && id.conflicts_with(final_block(&self.api, snapshot.clone(), height).await?)
         {
             return Err(Refused::bad_request(format!(
@@ -236,6 +246,33 @@ impl Position {
         }
         self.unchecked = Some(id).filter(|_| height < id.height);
         Ok(())
+    }
+
+    /// Refuses a height of the client's timeline at which this chain may have another block.
+    fn check_timeline(&self, snapshot: &Snapshot, height: Height) -> Reply<()> {
+        const REMEDY: &str = "and compare it with what you have booked. From then on, resume with an \
+            event's id, or give the header Marrowgate-Timeline of the height's reply as `timeline`";
+        if self.timeline == self.api.node.view().timeline {
+            return Ok(());
+        }
+        let restarts = changes::restarts(&snapshot.confirmed.state)?;
+        let theirs = restarts.iter().position(|it| it.timeline() == self.timeline);
+        if theirs.is_none() && !self.timeline.is_first() {
+            self.api.freshness().require_current()?;
+            return Err(Refused::bad_request(format!(
+                "this chain does not come from that timeline. Read the stream anew from an earlier \
+                 height, {REMEDY}"
+            )));
+        }
+        let losses =
+            restarts[theirs.map_or(0, |at| at + 1)..].iter().filter(|it| it.sound.is_empty());
+        match losses.map(|it| it.base.height).min() {
+            Some(base) if base < height => Err(Refused::bad_request(format!(
+                "a restart may have discarded the blocks after {base}, so block {height} may not be \
+                 the one that you have. Read the stream anew with `after={base}`, {REMEDY}"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// After a fork switch it starts again above the final block.

@@ -18,7 +18,7 @@ use marrowgate_index::Snapshot;
 use marrowgate_ledger::State;
 use marrowgate_os::moment;
 use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, PassedOn, View, window_ms};
-use marrowgate_types::{Height, Round, Timestamp};
+use marrowgate_types::{Height, Round, Timeline, Timestamp};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -56,6 +56,7 @@ pub(super) struct Freshness {
     is_rebuilding: bool,
     /// Whether the index has a snapshot to answer from.
     serves: bool,
+    timeline: Timeline,
     height: Height,
     final_height: Height,
     /// The rounds of those two blocks.
@@ -91,6 +92,7 @@ impl Freshness {
             is_damaged: view.is_damaged,
             is_rebuilding: view.history.is_rebuilding,
             serves: false,
+            timeline: view.timeline,
             height: view.confirmed.block.height,
             final_height: view.finalized.block.height,
             round: view.confirmed.block.round,
@@ -292,6 +294,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             is_damaged: view.is_damaged,
             is_rebuilding: view.history.is_rebuilding,
             serves: snapshot.is_some(),
+            timeline: view.timeline,
             height: confirmed.block.height,
             final_height: finalized.block.height,
             round: confirmed.block.round,
@@ -420,6 +423,14 @@ async fn await_demand(
     }
 }
 
+/// Refuses unless the node meets `demand` within a moment.
+pub(super) async fn meet(api: &Api, demand: Demand, came: Moment) -> Reply<()> {
+    if demand == Demand::default() || api.freshness().require(demand, came).is_ok() {
+        return Ok(());
+    }
+    Box::pin(await_demand(api, (demand, Level::Confirmed), came)).await.map(drop)
+}
+
 /// Adds `stale` and `age_ms` to a JSON object, for those who read no headers.
 async fn mark_stale(response: Response, age_ms: u64) -> Reply {
     if response.headers().get(CONTENT_TYPE).is_none_or(|it| it != "application/json") {
@@ -438,8 +449,14 @@ pub(super) fn marked_stale(object: &[u8], age_ms: u64) -> Vec<u8> {
 /// Says in a reply's headers what it rests on. The heights are from after it was made, and a read's
 /// age is from before, so that neither flatters it.
 pub(super) fn label(api: &Api, headers: &mut HeaderMap) {
-    headers.reserve(5);
-    let health = api.freshness().health();
+    headers.reserve(6);
+    let freshness = api.freshness();
+    let health = freshness.health();
+    let timeline = match freshness.timeline {
+        Timeline::FIRST => HeaderValue::from_static("first"),
+        later => later.to_string().try_into().expect("hexadecimal fits a header"),
+    };
+    headers.insert(const { HeaderName::from_static(header::TIMELINE) }, timeline);
     let heights = |it: Arc<Snapshot>| (it.height(Level::Confirmed), it.height(Level::Final));
     let (height, final_height) =
         api.history.latest().map_or((health.height, health.final_height), heights);
@@ -488,6 +505,7 @@ mod tests {
             is_damaged: false,
             is_rebuilding: false,
             serves: true,
+            timeline: Timeline::FIRST,
             height: Height(20),
             final_height: Height(10),
             round: Round(20),

@@ -128,7 +128,7 @@ pub(super) async fn submit(
     Query(hold): Query<Hold>,
     payload: Payload,
 ) -> Reply {
-    let came = Instant::now();
+    let (came, asked) = (Instant::now(), (demand, moment()));
     let is_light = one_shot.is_none() && too_late.is_none() && payload.bytes.len() <= INLINE_BYTES;
     hold.admit(&api, demand, is_light).await?;
     if !api.node.view().ready || api.history.latest().is_none() {
@@ -177,7 +177,7 @@ pub(super) async fn submit(
     drop(payload);
     let mut statuses = None;
     if let Some(held) = held {
-        let (texts, permit) = held.statuses(&mut verdicts).await;
+        let (texts, permit) = held.statuses(&mut verdicts, asked).await;
         (statuses, room) = (Some(texts), permit);
     }
     // A balancer, or a client with other nodes, goes by the status.

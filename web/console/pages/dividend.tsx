@@ -28,6 +28,7 @@ import {
   Notice,
   Text,
 } from "../parts/basics.tsx";
+import { PerhapsLost } from "../parts/loss.tsx";
 import { NoMatch, type Statement, useMember, useStatement } from "../parts/member.tsx";
 import { MemberSearch } from "../parts/search.tsx";
 import { Arithmetic, moneyColumns } from "../parts/statement.tsx";
@@ -277,6 +278,7 @@ export function DividendPage({ treasury, id }: { treasury: Treasury; id: string 
       {payment.value
         ? "This is the name of a grant or a withdrawal, and not of a dividend."
         : "No dividend of this name is final. One that is being paid shows here once it has landed."}
+      {!payment.value && <PerhapsLost />}
     </Notice>
   );
   return (

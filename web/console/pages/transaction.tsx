@@ -20,6 +20,7 @@ import {
   TransactionLink,
 } from "../parts/basics.tsx";
 import { Cancel, useCancelling } from "../parts/cancel.tsx";
+import { PerhapsLost } from "../parts/loss.tsx";
 import { Place, Progress } from "../parts/progress.tsx";
 import { Request } from "../parts/request.tsx";
 import { Paged } from "../parts/table.tsx";
@@ -228,6 +229,7 @@ export function TransactionPage({ id }: { id: string }) {
       <strong>This node does not know it.</strong> That does not mean that it failed: another node
       may hold it, or it may be older than this node's history. If this is a block's hash, search
       for the block's height instead.
+      <PerhapsLost />
     </Notice>
   );
   return (

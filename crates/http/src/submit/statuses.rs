@@ -3,17 +3,20 @@
 //! A transaction that ends while its request is held is described from its receipt, with no lookup.
 //! Any other is looked up, as a request for its status would be. The node has them all on disk by then,
 //! so where it cannot give a status it says `in_doubt`, and never that it refused.
+//!
+//! A node that cannot meet the request's demands gives no status from a block, which a restart may have discarded.
 
 use std::sync::Arc;
 
 use futures_util::FutureExt;
-use marrowgate_api::{ErrorCode, Level, Problem, SubmittedTransaction, Verdict};
+use marrowgate_api::{Demand, ErrorCode, Level, Problem, SubmittedTransaction, TxStatus, Verdict};
 use marrowgate_index::Snapshot;
+use marrowgate_replica::Moment;
 use marrowgate_types::{Transaction, TxId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Api;
-use crate::freshness::marked_stale;
+use crate::freshness::{marked_stale, meet};
 use crate::held::{Ended, Listening};
 use crate::lanes::Budget;
 use crate::reply::{Refused, Reply, ReplyPermit};
@@ -75,6 +78,7 @@ impl<'a> Held<'a> {
     pub(super) async fn statuses(
         mut self,
         verdicts: &mut [SubmittedTransaction],
+        (demand, came): (Demand, Moment),
     ) -> (Vec<Option<Vec<u8>>>, ReplyPermit) {
         let api = self.api;
         let mut found: Vec<Option<Reply<Shown>>> = verdicts.iter().map(|_| None).collect();
@@ -112,6 +116,15 @@ impl<'a> Held<'a> {
             }
         }
         self.look_up(lookups).await.into_iter().for_each(|(at, shown)| found[at] = Some(shown));
+
+        let is_of_a_block =
+            |it: &Reply<Shown>| it.as_ref().is_ok_and(|it| it.outcome.status != TxStatus::Pending);
+        if found.iter().flatten().any(is_of_a_block)
+            && let Err(unmet) = meet(api, demand, came).await
+        {
+            let of_blocks = found.iter_mut().flatten().filter(|it| is_of_a_block(it));
+            of_blocks.for_each(|it| *it = Err(unmet.clone()));
+        }
 
         let freshness = api.freshness();
         let text = |(shown, one): (Option<Reply<Shown>>, &mut SubmittedTransaction)| {

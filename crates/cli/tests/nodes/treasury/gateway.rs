@@ -151,9 +151,10 @@ fn argument(ty: &Type, name: &str, about: &Value) -> Value {
     }
 }
 
-/// Hides what two chains never share: addresses, hashes, nonces, heights and times.
+/// Hides what two chains never share: addresses, hashes, nonces, heights, times and a return's reference.
 fn masked(value: &Value, names: &BTreeMap<String, String>) -> Value {
-    const UNLIKE: [&str; 11] = [
+    const UNLIKE: [&str; 12] = [
+        "note",
         "height",
         "time",
         "_ms",
@@ -291,7 +292,10 @@ fn all_that_ada_can_learn(world: usize) -> [BTreeMap<String, (u16, Value)>; 2] {
     probes.insert("balances".into(), ("/v1/balances".into(), Some(json!({ "addresses": [ben] }))));
     probes
         .insert("outcomes".into(), ("/v1/outcomes".into(), Some(json!({ "ids": [other["id"]] }))));
-    let sent = door.as_member("ada", &format!("contract call {token} send {}", send(cy, 1)));
+    let (contract, input) = (token.parse().unwrap(), encode(&(cy, 1_u128)));
+    let sent = door.signer("ada").sign(crate::api::harness::call(contract, "send", input, 9_000));
+    let sent = json!(JsonTransaction::from(&sent.unwrap()));
+    let (_, sent) = door.ask(&door.pass("ada"), "/v1/transactions?until=final", Some(&sent));
     let path = format!("/v1/transactions/{}", sent["id"].as_str().unwrap());
     probes.insert("token's receipt".into(), (path, None));
     for (name, holder) in &subjects[..2] {
