@@ -1123,6 +1123,8 @@ export interface OutcomesRequest {
 export interface Problem {
   /** The kind, for programs. */
   code: ErrorCode;
+  /** Where the history of the refusing node begins, if a transaction ended before that. */
+  first_height?: number | null;
   /** The cause and the remedy, for people. */
   message: string;
   /** When to try again, if that can help. */
