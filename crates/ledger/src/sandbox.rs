@@ -357,7 +357,7 @@ impl Sandbox {
         *parent_time = parent_time.map(|time| time.after_ms(skipped_ms));
         let begun = (0..self.extensions).fold(begun, |begun, _| sound(begun.extended()));
         self.continuations = begun.continuations().to_vec();
-        self.effort_ahead = begun.block.effort.spent();
+        self.effort_ahead = begun.block.effort.spent() + begun.block.repaid;
         begun
     }
 

@@ -59,10 +59,14 @@ pub(crate) struct Block {
     pub(crate) effort: Effort,
     /// The effort that the lines have had ahead of the slot.
     pub(crate) lines_had: u64,
+    /// The part of that which the last block had left to them, and which `effort` does not count.
+    pub(crate) repaid: u64,
     /// What the bytes that were made ahead of the slot count as.
     pub(crate) ahead_on_bytes: u64,
     /// How many calls may be released after the new transactions, up to rules 3.
     pub(crate) owed_releases: u64,
+    /// How many new calls have been parked although their contracts are not locked.
+    pub(crate) joined_lines: u64,
     /// Whether a cancel or a stop has ended a computation.
     pub(crate) has_cancelled_a_lock: bool,
     /// The most effort for each unit that a new call has had beyond all estimate.
@@ -102,8 +106,10 @@ impl Block {
             free_places: 0,
             free_pool_bytes: 0,
             lines_had: 0,
+            repaid: 0,
             ahead_on_bytes: 0,
             owed_releases: OWED_RELEASES,
+            joined_lines: 0,
             has_cancelled_a_lock: false,
             dearest_unit: 0,
             coming: Coming::default(),

@@ -433,7 +433,7 @@ impl Block {
             ContractRow { deployer, reads, code, storage, standing, former, traits, past };
         row.list_types(types)?;
         self.world.contracts.set(contract.0, Some(row));
-        Ok(Ok(()))
+        self.world.note_shared_board(contract).map(Ok)
     }
 
     /// A cancel whose nonce is `own` names a nonce that has no open call.

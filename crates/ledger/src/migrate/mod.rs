@@ -49,8 +49,10 @@ pub(crate) fn migrate(
         world.paid.keep_earlier_nonces(&mut world.accounts)?;
     }
     let (store, mut addresses, mut replaced) = (world.facts.0.store().clone(), vec![], vec![]);
+    let mut readers = Vec::new();
     for row in world.contracts.rows(&[]) {
         let (address, mut row) = row?;
+        readers.extend((!row.reads.is_empty()).then_some(Address(address)));
         let predates_upgrades = (succession.predates_upgrades)(row.code.hash);
         // An earlier move has replaced all such modules, so this one is an upgrade that a board chose.
         let is_chosen = predates_upgrades && from.has_upgrades;
@@ -78,6 +80,9 @@ pub(crate) fn migrate(
     replaced.into_iter().try_for_each(|(contract, writer)| {
         (succession.convert_storage)(world, modules, contract, writer)
     })?;
+    if !from.calls.favours_stakes {
+        readers.into_iter().try_for_each(|contract| world.note_shared_board(contract))?;
+    }
     if from.rules == Rules::FIRST {
         world.facts.add_contracts(addresses)?;
         // A call that waited for a place tries again, and may now fit its first run.

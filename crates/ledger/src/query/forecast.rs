@@ -5,7 +5,7 @@
 use marrowgate_types::{Address, Amount, Params, Units};
 
 use crate::engine::scheduler::estimates;
-use crate::engine::scheduler::places::{Priority, has_open_place, has_own_place, ranked};
+use crate::engine::scheduler::places::{Backing, Priority, has_open_place, has_own_place, ranked};
 use crate::engine::scheduler::shares::Shares;
 use crate::query::pace::{USUAL_EXTENSIONS, Work};
 use crate::world::World;
@@ -24,16 +24,31 @@ const USUAL_EFFORT_PER_FUEL: u64 = 3;
 
 /// The blocks that each of these computations, given in order, needs to use up its units at its pace.
 ///
-/// One that is not first gets its guaranteed steps until those before it have ended.
-fn blocks_left(params: &Params, queue: &[(Units, Units)]) -> Vec<u64> {
+/// One that is not first gets its guaranteed steps until those before it have ended. But the one with the best of
+/// the `backings` shares the spare units equally with those that it passes.
+fn blocks_left(
+    params: &Params,
+    queue: &[(Units, Units)],
+    backings: &[Option<Backing>],
+) -> Vec<u64> {
     let gap = u128::from(params.step_gap_blocks);
     let step = u128::from(params.step_units.0);
+    let work = Vec::from_iter(queue.iter().map(|(left, pace)| {
+        (u128::from(left.0) * u128::from(params.block_units.0)).div_ceil(pace.0.max(1).into())
+    }));
+    let passing = Backing::passing(backings).filter(|it| it.start() < it.end());
+    let reserved: u128 = passing.as_ref().map_or(0, |it| work[..*it.start()].iter().sum());
     let mut up_to_here = 0;
-    let estimates = (0..queue.len() as u128).rev().zip(queue).map(|(behind, (left, pace))| {
-        let left = u128::from(left.0);
-        up_to_here += (left * u128::from(params.block_units.0)).div_ceil(pace.0.max(1).into());
+    let estimates = queue.iter().enumerate().map(|(at, (left, _))| {
+        up_to_here += work[at];
+        let (total, rank) = match passing.as_ref().filter(|it| it.contains(&at)) {
+            Some(it) if at == *it.end() => (up_to_here.min(reserved + 2 * work[at]), *it.start()),
+            Some(it) => (up_to_here + work[*it.end()].min(up_to_here - reserved), at),
+            None => (up_to_here, at),
+        };
+        let (left, behind) = (u128::from(left.0), (queue.len() - 1 - rank) as u128);
         let per_round = (u128::from(params.block_units.0) * gap).saturating_sub(behind * step);
-        let in_turn = (up_to_here * gap).div_ceil(per_round.max(step));
+        let in_turn = (total * gap).div_ceil(per_round.max(step));
         u64::try_from(in_turn.min(left.div_ceil(step) * gap).max(1)).unwrap_or(u64::MAX)
     });
     estimates.collect()
@@ -45,6 +60,7 @@ pub(crate) struct Forecast {
     queue: Vec<(Priority, Live)>,
     /// The units that each has left, and its pace.
     work_left: Vec<(Units, Units)>,
+    backings: Vec<Option<Backing>>,
     blocks_left: Vec<u64>,
     /// That of a new call.
     pub(crate) work: Work,
@@ -67,8 +83,9 @@ impl Forecast {
             };
             (live.units_left(), pace.min(state.params().block_units))
         }));
-        let blocks_left = blocks_left(state.params(), &work_left);
-        Ok(Self { world, queue, work_left, blocks_left, work, extensions })
+        let backings = Backing::of_all(&mut world, &queue)?;
+        let blocks_left = blocks_left(state.params(), &work_left, &backings);
+        Ok(Self { world, queue, work_left, backings, blocks_left, work, extensions })
     }
 
     /// Each computation with the blocks until it ends.
@@ -102,13 +119,17 @@ impl Forecast {
         tip: Amount,
     ) -> Result<u64> {
         let own = Priority::new(self.world.reservation(contract, sender)?.is_some(), tip, units);
-        let others = self.queue.iter().zip(&self.work_left);
+        let is_boards = self.world.board(contract)?.is_some_and(|it| it.members.contains(&sender));
+        let backing = Backing::new(&mut self.world, own, (contract, is_boards), units)?;
+        let others = self.queue.iter().zip(self.work_left.iter().zip(&self.backings));
         let others = others.filter(|((_, live), _)| live.call.contract != contract);
         let position = others.clone().filter(|((priority, _), _)| *priority <= own).count();
-        let mut queue = Vec::from_iter(others.map(|(_, &left)| left));
+        let (mut queue, mut backings): (Vec<_>, Vec<_>) =
+            others.map(|(_, (&left, &backing))| (left, backing)).unzip();
+        backings.insert(position, backing);
         let is_favoured = own.is_reserved() || tip > Amount::ZERO;
         queue.insert(position, (units, self.work.pace(&self.world, is_favoured, self.extensions)));
-        Ok(blocks_left(&self.world.charter.params, &queue)[position])
+        Ok(blocks_left(&self.world.charter.params, &queue, &backings)[position])
     }
 
     /// The calls that go before the one with this ticket, or before a new call of `sender`, and the

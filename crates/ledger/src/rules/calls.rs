@@ -43,6 +43,10 @@ pub(crate) struct CallRules {
     /// Whether extensions take over most folding at scale, and go on with a step that offers nothing if
     /// little else is live.
     pub(crate) extends_all_long_work: bool,
+    /// Whether the next block releases one more waiting call for each new one that has joined a moving line.
+    pub(crate) repays_lines: bool,
+    /// Whether every second block gives its spare units by stake, whatever the tips.
+    pub(crate) favours_stakes: bool,
 }
 
 pub(super) const FIRST: CallRules = CallRules::all(false);
@@ -54,6 +58,8 @@ pub(super) const SIXTH: CallRules = CallRules {
     extends_all_long_work: true,
     ..FIFTH
 };
+pub(super) const SEVENTH: CallRules =
+    CallRules { repays_lines: true, favours_stakes: true, ..SIXTH };
 
 impl CallRules {
     const fn all(holds: bool) -> Self {
@@ -71,6 +77,8 @@ impl CallRules {
             views_may_go_long: false,
             shields_cheap_calls: false,
             extends_all_long_work: false,
+            repays_lines: false,
+            favours_stakes: false,
         }
     }
 }

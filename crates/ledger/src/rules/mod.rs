@@ -164,7 +164,7 @@ const SIXTH: Rulebook = Rulebook {
     ..FIFTH
 };
 
-const SEVENTH: Rulebook = Rulebook { rules: Rules::SEVENTH, ..SIXTH };
+const SEVENTH: Rulebook = Rulebook { rules: Rules::SEVENTH, calls: calls::SEVENTH, ..SIXTH };
 
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]

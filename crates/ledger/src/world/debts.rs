@@ -1,6 +1,6 @@
-//! What blocks have taken beyond their shares, and later blocks make up for. From rules 4 on.
+//! What blocks have taken beyond their shares or have left of them, and later blocks make up for. From rules 4 on.
 //!
-//! It lies among the [facts](super::facts), and has no row while nothing is owed.
+//! Each kind lies among the [facts](super::facts), and has no row while nothing is owed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Value;
@@ -10,7 +10,8 @@ use crate::Result;
 use crate::world::facts::Facts;
 use crate::world::table::decode;
 
-const KEY: [u8; 1] = [2];
+const DEBTS: u8 = 2;
+const OWED_TO_LINES: u8 = 41;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Debts {
@@ -20,16 +21,42 @@ pub(crate) struct Debts {
     pub(crate) effort: u64,
 }
 
+/// What the last block's new calls would have had, if they had not found a line before them. From rules 7 on.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OwedToLines {
+    pub(crate) calls: u64,
+    pub(crate) effort: u64,
+}
+
 impl Facts {
+    fn owed<T: Default + BorshDeserialize>(&self, key: u8) -> Result<T> {
+        self.0.get(&[key])?.map_or(Ok(T::default()), |row| decode(&row.bytes))
+    }
+
+    fn set_owed<T>(&mut self, key: u8, owed: T) -> Result<()>
+    where
+        T: Default + PartialEq + BorshSerialize + BorshDeserialize,
+    {
+        if owed != self.owed(key)? {
+            let row = (owed != T::default()).then(|| Value::new(encode(&owed)));
+            self.0.update([(vec![key], row)])?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn debts(&self) -> Result<Debts> {
-        self.0.get(&KEY)?.map_or(Ok(Debts::default()), |row| decode(&row.bytes))
+        self.owed(DEBTS)
     }
 
     pub(crate) fn set_debts(&mut self, debts: Debts) -> Result<()> {
-        if debts != self.debts()? {
-            let row = (debts != Debts::default()).then(|| Value::new(encode(&debts)));
-            self.0.update([(KEY.to_vec(), row)])?;
-        }
-        Ok(())
+        self.set_owed(DEBTS, debts)
+    }
+
+    pub(crate) fn owed_to_lines(&self) -> Result<OwedToLines> {
+        self.owed(OWED_TO_LINES)
+    }
+
+    pub(crate) fn set_owed_to_lines(&mut self, owed: OwedToLines) -> Result<()> {
+        self.set_owed(OWED_TO_LINES, owed)
     }
 }

@@ -35,6 +35,7 @@ pub(crate) mod prepaid;
 pub(crate) mod request;
 pub(crate) mod rows;
 pub(crate) mod schedule;
+mod stakes;
 pub(crate) mod storage;
 pub(crate) mod table;
 pub(crate) mod terms;

@@ -12,7 +12,8 @@ fn each_extension_runs_more_calls_and_none_changes_a_result() {
     let write = |index: u32| script().get(0, b"last").set(b"last", &index.to_le_bytes()).idle(200);
     let sent: Vec<_> =
         (0..16_000).map(|it| send(&mut start, bob(), write(it).on(contract))).collect();
-    start.block();
+    // The second block also has what the first has left.
+    (0..2).for_each(|_| _ = start.block());
     let floor = start.clone().block().included().count();
     let endings = [0, 3, MAX_EXTENSIONS].map(|extensions| {
         let mut chain = start.clone();

@@ -32,6 +32,7 @@ mod promises;
 mod puppet;
 mod scheduling;
 mod second_thoughts;
+mod stakes;
 mod tokens;
 mod upgrades;
 mod versions;

@@ -38,6 +38,8 @@ fn an_honest_call_among_499_endless_loops_ends_on_time_and_nobody_starves() {
     while chain.state().computations().unwrap().len() < 499 {
         chain.block();
     }
+    // A contract that holds no more than the others has only every second block.
+    chain.fund(contracts[499], Amount(1));
     let tip = chain.state().leading_tip().unwrap();
     assert_eq!(tip, Amount(5));
     let call = tipped(script().idle(200_000).on(contracts[499]), tip.0);

@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Cause, Entry, Kind, Line, Status, Wait};
-use marrowgate_types::{Action, Address, Amount, Call, Params, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units};
 
 use crate::puppet::*;
 
@@ -224,4 +224,28 @@ fn a_sender_whose_money_is_all_reserved_can_cancel() {
         assert_eq!((cancel.status, cancel.fee.0), (Status::Succeeded, u128::from(cancel.units.0)));
         assert_eq!(chain.balance(sender), all - chain.wait(id).fee - cancel.fee);
     }
+}
+
+/// The length of a line in each block after a burst, under a load that had needed no line before it.
+fn line_after_a_burst(rules: Rules) -> Vec<u64> {
+    const PER_BLOCK: usize = 1_500;
+    let params =
+        Params { block_time_ms: 400, ordinary_units: Units(24_000_000), ..Params::default() };
+    let mut chain = funded_under(rules, params);
+    let contract = puppets(&mut chain, 1, 0)[0];
+    let vote = capped(script().forever().on(contract), 25);
+    let lengths = [1, 1, 3].into_iter().chain([1; 12]).map(|blocks| {
+        (0..blocks * PER_BLOCK).for_each(|_| _ = send(&mut chain, bob(), vote.clone()));
+        chain.block();
+        chain.state().lines(None, 1).unwrap().first().map_or(0, |line| line.length)
+    });
+    let lengths = Vec::from_iter(lengths);
+    assert!(lengths[..2] == [0, 0] && lengths[2] > 0, "{lengths:?}");
+    lengths
+}
+
+#[test]
+fn a_line_that_a_burst_has_left_drains_under_the_load_that_needed_none() {
+    let [before, now] = [Rules::SIXTH, Rules::SEVENTH].map(line_after_a_burst);
+    assert!(before[2..].is_sorted() && now.ends_with(&[0; 6]), "{before:?}, {now:?}");
 }

@@ -6,10 +6,14 @@
 //! a kept place. It holds the memory until it ends, so no growth depends on other calls. Such calls
 //! wait in a lane and a queue of their own, and so never keep an ordinary one from a place.
 //!
+//! The spare units go to reserved calls, and then to the highest tip. A tip is cheap to pass, and any number of calls
+//! are cheap to make. So in every second block the call with the highest [stake](World::stake) goes before the tips.
+//!
 //! A second computation of a reservation needs an open place. No live call is ended to make room, so if
 //! every place is held, a new reservation gets an extra one, as long as the least steps still fit a block.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use marrowgate_types::{Address, Amount, Units};
 
@@ -17,7 +21,7 @@ use crate::Result;
 use crate::engine::block::Block;
 use crate::world::World;
 use crate::world::lines::{Claim, Lane, NO_LINE, Queue, Rank};
-use crate::world::prepaid::{Arrival, Prepaid};
+use crate::world::prepaid::{Arrival, Flags, Prepaid};
 use crate::world::schedule::Live;
 
 /// Anyone can keep a contract of their own locked, so memory is kept for only this many calls that
@@ -41,24 +45,29 @@ impl Priority {
         Self { is_unreserved: !is_reserved, tip: Reverse(tip), untipped_units }
     }
 
-    /// A computation whose pages use up its offers pays for only a part of them. It is ranked by
-    /// what it pays for the whole, or it could take every block's spare units for next to nothing.
     fn of(is_reserved: bool, live: &Live) -> Self {
-        let (tip, units_left) = (live.call.tip, live.units_left());
-        let paid = u128::from(live.progress.fuel.0.max(1));
-        let taken = paid + u128::from(live.call.needs.unpaid.0);
-        if taken == paid {
-            return Self::new(is_reserved, tip, units_left);
-        }
-        // Rounding up, so that a tip always passes the calls that have none.
-        let tip = Amount(tip.0.saturating_mul(paid).div_ceil(taken));
-        let units_left = u64::try_from(u128::from(units_left.0).saturating_mul(taken) / paid);
-        Self::new(is_reserved, tip, Units(units_left.unwrap_or(u64::MAX)))
+        let (tip, units_left) = as_if_paid_in_full(live);
+        Self::new(is_reserved, tip, units_left)
     }
 
     pub(crate) fn is_reserved(self) -> bool {
         !self.is_unreserved
     }
+}
+
+/// The tip and the units left that a computation is ranked by. One whose pages use up its offers pays for only a
+/// part of them. It is ranked by what it pays for the whole, or it could take every block's spare units for next to nothing.
+fn as_if_paid_in_full(live: &Live) -> (Amount, Units) {
+    let (tip, units_left) = (live.call.tip, live.units_left());
+    let paid = u128::from(live.progress.fuel.0.max(1));
+    let taken = paid + u128::from(live.call.needs.unpaid.0);
+    if taken == paid {
+        return (tip, units_left);
+    }
+    // Rounding up, so that a tip always passes the calls that have none.
+    let tip = Amount(tip.0.saturating_mul(paid).div_ceil(taken));
+    let units_left = u64::try_from(u128::from(units_left.0).saturating_mul(taken) / paid);
+    (tip, Units(units_left.unwrap_or(u64::MAX)))
 }
 
 /// The computations of a committed world, in order, each with its priority.
@@ -72,8 +81,49 @@ pub(crate) fn ranked(world: &mut World) -> Result<Vec<(Priority, Live)>> {
     Ok(queue)
 }
 
+/// Orders computations in the blocks that go by stake. Equal stakes go by the prepaid work that is left.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Backing(Reverse<Amount>, Units);
+
+impl Backing {
+    /// That of a call with this `priority`, unless it is reserved or the rules ignore stakes.
+    pub(crate) fn new(
+        world: &mut World,
+        priority: Priority,
+        (contract, is_boards): (Address, bool),
+        units_left: Units,
+    ) -> Result<Option<Self>> {
+        if priority.is_reserved() || !world.rulebook.calls.favours_stakes {
+            return Ok(None);
+        }
+        Ok(Some(Self(Reverse(world.stake(contract, is_boards)?), units_left)))
+    }
+
+    /// Those of the [`ranked`] computations.
+    pub(crate) fn of_all(world: &mut World, all: &[(Priority, Live)]) -> Result<Vec<Option<Self>>> {
+        let each = all.iter().map(|(priority, live)| {
+            let call = (live.call.contract, live.call.has(Flags::BEGAN_ON_BOARD));
+            Self::new(world, *priority, call, as_if_paid_in_full(live).1)
+        });
+        each.collect()
+    }
+
+    /// The positions from the first computation that has one to the one that passes it.
+    pub(crate) fn passing(all: &[Option<Self>]) -> Option<RangeInclusive<usize>> {
+        let backed = all.iter().enumerate().filter_map(|(at, it)| Some(((*it)?, at)));
+        Some(backed.clone().next()?.1..=backed.min()?.1)
+    }
+}
+
+/// The computations of a committed world, in the order in which its block gives them spare units.
 pub(crate) fn queue(world: &mut World) -> Result<Vec<Live>> {
-    Ok(ranked(world)?.into_iter().map(|(_, live)| live).collect())
+    let mut queue = ranked(world)?;
+    if world.height.0.is_multiple_of(2)
+        && let Some(passing) = Backing::passing(&Backing::of_all(world, &queue)?)
+    {
+        queue[passing].rotate_right(1);
+    }
+    Ok(queue.into_iter().map(|(_, live)| live).collect())
 }
 
 /// Whether no computation has the place of the reservation at this position.

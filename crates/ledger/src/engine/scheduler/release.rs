@@ -96,6 +96,7 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     };
     // A call before it runs in its place, so new calls do not slow a moving line.
     block.owed_releases += u64::from(wait == Wait::Line);
+    block.joined_lines += u64::from(wait == Wait::Line);
     block.report(&call, Entry::Parked, Status::Waiting(wait), Progress::default());
     let is_next = lane == Lane::Board && block.world.lines.head(contract, lane)?.is_none();
     block.park(Parked::new(call, input), lane, Turn::UNFILED)?;

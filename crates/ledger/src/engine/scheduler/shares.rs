@@ -5,6 +5,9 @@
 //! extensions that its leader had time for. New transactions have what folding and the first helping
 //! leave. Nothing else runs between a proposal and its votes, but for a few calls that a cancel frees.
 //!
+//! A new call that finds a line before it does not use its share. The next block releases a waiting call with that,
+//! beside the lines' own share. So a line shrinks under any load that the chain carries without one.
+//!
 //! At scale, new transactions alone can take over half a slot. What runs ahead of the next slot
 //! begins only after them, so it gives way by as much.
 
@@ -17,7 +20,7 @@ use crate::engine::block::Block;
 use crate::rules::Scale;
 use crate::runtime::effort::Effort;
 use crate::world::World;
-use crate::world::debts::Debts;
+use crate::world::debts::{Debts, OwedToLines};
 
 /// A chain with few `ordinary_units` has less effort than its slot: 2 s for the default's.
 const PER_ORDINARY_UNIT: u64 = 400;
@@ -43,7 +46,7 @@ pub(crate) struct Shares {
     /// The steps: four tenths, and down to two at scale, where extensions give them more. Half of that
     /// if calls are ready.
     pub(crate) steps: u64,
-    /// The steps and the lines together: six tenths, so that a line moves faster than calls run without one.
+    /// The steps and the lines together: six tenths.
     /// At scale that falls to three, which leaves new transactions over four, and extensions give the lines more.
     pub(crate) helping: u64,
     /// Each further helping: two tenths, since a node cannot leave one half done.
@@ -157,7 +160,24 @@ pub(crate) fn ahead(block: &mut Block) -> Result<()> {
     }
     let size = shares.helping - of_lines.min(debt);
     helping(block, size, shares.steps, |it| it.run_continuations(true))?;
-    block.effort = Effort::new(&block.world, block.effort.spent());
+    let spent = block.effort.spent();
+    repay_lines(block)?;
+    block.effort = Effort::new(&block.world, spent);
+    Ok(())
+}
+
+/// Releases calls in place of those that joined lines in the last block. That is the last block's effort, so this
+/// one's new calls do not pay for it.
+fn repay_lines(block: &mut Block) -> Result<()> {
+    let OwedToLines { calls, effort } = block.world.facts.owed_to_lines()?;
+    if calls > 0 && block.world.lines.has_ready()? {
+        block.effort = Effort::new(&block.world, 0);
+        block.effort.offer(effort);
+        release(block, calls)?;
+        block.repaid = block.effort.spent();
+        block.lines_had += block.repaid;
+        block.ahead_on_bytes += block.effort.on_bytes();
+    }
     Ok(())
 }
 
@@ -195,13 +215,22 @@ pub(crate) fn offer_to_new(block: &mut Block, transactions: &[&Transaction]) -> 
 }
 
 /// Ends the new transactions, whose calls have `left` so much of their offer. That goes to the calls that
-/// a cancel has freed. The next block gives way for their `handling`.
+/// a cancel has freed, and then to the next block's lines. The next block gives way for their `handling`.
 pub(crate) fn end_new(block: &mut Block, left: u64, handling: Units) -> Result<()> {
+    let (shares, spent) = (Shares::of(&block.world), block.effort.spent());
     if block.has_cancelled_a_lock {
-        block.effort.offer(left.min(Shares::of(&block.world).new_calls));
+        block.effort.offer(left.min(shares.new_calls));
         release(block, FREED_AT_ONCE)?;
     }
     let World { rulebook, charter, facts, .. } = &mut block.world;
+    if rulebook.calls.repays_lines {
+        // With the next helping, it must still fit a block.
+        let effort =
+            left.saturating_sub(block.effort.spent() - spent).min(shares.block - shares.helping);
+        let owed = OwedToLines { calls: block.joined_lines, effort };
+        let is_owed = owed.calls > 0 && effort > 0;
+        facts.set_owed_to_lines(if is_owed { owed } else { OwedToLines::default() })?;
+    }
     let excess = Scale::excess(handling.min(charter.params.ordinary_units));
     facts
         .set_debts(Debts { pages: block.freezing.debt(), effort: rulebook.rates.handling * excess })
