@@ -2,7 +2,7 @@
 
 use marrowgate_types::{Peer, TimelineTag, Transaction};
 
-use crate::{Done, Endpoint, Halt, Job, Message, Pace, Packet, Refusal, Update};
+use crate::{Done, Endpoint, Halt, HeldBatch, Job, Message, Pace, Packet, Refusal, Update};
 
 /// Something that happened.
 #[derive(Debug)]
@@ -38,6 +38,13 @@ pub enum Event {
         from: Peer,
         /// What it sent.
         message: Message,
+    },
+    /// Batches that the [`Verifier`](crate::Verifier) has let pass without their signatures.
+    Unchecked {
+        /// Their author, who has sent them.
+        from: Peer,
+        /// What it sent.
+        batches: Vec<HeldBatch>,
     },
     /// A client's transactions, which have passed the [`Verifier`](crate::Verifier).
     Submit {

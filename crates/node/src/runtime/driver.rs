@@ -98,6 +98,11 @@ impl Links {
         {
             self.naps.note_crowd();
         }
+        if let Some(batches) = self.verifier.unchecked(from, &message) {
+            let event = Event::Unchecked { from, batches };
+            let _ = self.inputs.send(Input::Message { event, _room: room });
+            return Ok(());
+        }
         // A guest's checks have a low priority, so no other copy may wait for those.
         let batches =
             if room.paced { Vec::new() } else { self.verifier.batches_to_check(&message) };

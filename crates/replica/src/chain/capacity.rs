@@ -6,12 +6,16 @@
 //! capacity for. This is policy: a heavier block is still valid.
 //!
 //! Where producers vouch, only a majority must run a block in that time. The rest of a final quorum may
-//! take longer, until they fall behind and need the room to catch up.
+//! take longer, and fall behind. Such a *laggard* reports what it can log, as long as it could still run all that it has
+//! put off before it is too far behind to vouch. So it slows the chain only if its weakness lasts for minutes.
 
-use marrowgate_types::{Params, Units};
+use std::collections::BTreeMap;
+
+use marrowgate_types::{Height, Params, Units};
 
 use super::{Around, Chain};
 use crate::io::Io;
+use crate::limits::blocks_in;
 use crate::peers::Peers;
 
 /// The part of a slot that a block may take, in percent. Votes, the index and the next block's
@@ -26,14 +30,18 @@ const LEAST_ALLOWED_MS: u64 = 100;
 /// units for each millisecond of a slot. They are 116,000 and 11,600 transfers a second.
 const FIRST_UNITS_PER_MS: u64 = 5_000;
 const LEAST_UNITS_PER_MS: u64 = 500;
-/// How many times as long a producer that vouches may take, by the blocks that it is behind. At twice it keeps
-/// its distance, and beyond this list it gains a block in each slot.
-const VOUCHING_STRETCH: [u64; 5] = [4, 4, 4, 2, 2];
+/// How many times as long a producer that vouches may take, until it is a laggard.
+const VOUCHING_STRETCH: u64 = 4;
 /// A block shows room for at most this many times its own weight.
 const MAX_GROWTH: u64 = 4;
 
 fn least(params: &Params) -> Units {
     Units(LEAST_UNITS_PER_MS * params.block_time_ms)
+}
+
+/// A producer that is this many blocks behind is a laggard. That is more than the age of its last status can explain.
+fn laggard_blocks(params: &Params) -> u64 {
+    blocks_in(params, 1_500, 3)
 }
 
 /// The time of a job, without that of the jobs before it in its queue. A lighter block would not shorten those.
@@ -73,13 +81,30 @@ impl Stopwatch {
 
 /// One node's own capacities, for the two things that it does with a block at once.
 pub(super) struct Capacities {
-    pub(super) running: Capacity,
+    running: Capacity,
     pub(super) logging: Capacity,
+    /// The weights of the blocks that it has logged and has yet to run.
+    unrun: BTreeMap<Height, Units>,
+    /// What it would run in a whole slot, by each of the last two heavy blocks. One of them may have met a pause.
+    paces: [Units; 2],
 }
 
 impl Capacities {
     pub(super) fn new(params: &Params) -> Self {
-        Self { running: Capacity::new(params), logging: Capacity::new(params) }
+        let (first, unrun) = (Capacity::new(params), BTreeMap::new());
+        Self { running: first, logging: first, unrun, paces: [first.0; 2] }
+    }
+
+    pub(super) fn note_run(&mut self, params: &Params, weight: Units, took: Took) {
+        self.running.observe(params, weight, took);
+        if weight > least(params) {
+            self.paces = [self.paces[1], Units(weight.0 * params.block_time_ms / took.ms.max(1))];
+        }
+    }
+
+    pub(super) fn note_logged(&mut self, height: Height, weight: Units, confirmed: Height) {
+        self.unrun.retain(|&it, _| it > confirmed);
+        self.unrun.insert(height, weight);
     }
 }
 
@@ -116,15 +141,15 @@ impl Chain {
             });
             let claims =
                 others.map(|(_, it)| (it.status.vitals.capacity_units, it.status.confirmed));
-            let claims = claims.chain([(self.capacity().0, self.confirmed().block.height)]);
+            let own = (self.capacity(&around.io).0, self.confirmed().block.height);
             let (vouches, latest) = (self.tree.allows_vouching(), self.target_height());
-            let (prompt, stretched) = claims
-                .map(|(units, height)| {
-                    let stretch = VOUCHING_STRETCH.get(latest.0.saturating_sub(height.0) as usize);
-                    let stretch = stretch.filter(|_| vouches).map_or(1, |&times| times);
-                    (Units(units), Units(units.saturating_mul(stretch)))
-                })
-                .unzip();
+            let (mut prompt, mut stretched) = (Vec::new(), Vec::new());
+            for (units, height) in claims.chain([own]) {
+                let is_laggard = vouches && height.0 + laggard_blocks(params) <= latest.0;
+                let stretch = if vouches && !is_laggard { VOUCHING_STRETCH } else { 1 };
+                prompt.extend((!is_laggard).then_some(Units(units)));
+                stretched.push(Units(units.saturating_mul(stretch)));
+            }
             let capacity = shared_capacity(params, prompt, committee.majority())
                 .min(shared_capacity(params, stretched, committee.final_quorum()));
             around.batches.set_capacity(capacity);
@@ -132,9 +157,21 @@ impl Chain {
         }
     }
 
-    /// The heaviest block that this node can run in time.
-    pub(crate) fn capacity(&self) -> Units {
-        self.capacities.running.0.min(self.capacities.logging.0)
+    /// The heaviest block that this node can run in time, or as a laggard can log and put off.
+    pub(crate) fn capacity(&self, io: &Io<'_>) -> Units {
+        let Capacities { running, logging, unrun, paces } = &self.capacities;
+        let (behind, reach) = (self.blocks_behind(), self.vouching_reach(io));
+        if reach == 0 || behind < laggard_blocks(io.params) {
+            return running.0.min(logging.0);
+        }
+        // Half of its reach is left for what a weight does not show. Past that it gains a block in each slot.
+        let (pace, slots) =
+            (paces[0].max(paces[1]), if behind < reach / 2 { reach / 2 } else { 0 });
+        let heights =
+            (1..=behind.min(slots)).map(|it| Height(self.confirmed().block.height.0 + it));
+        let weights = heights.map(|it| *unrun.get(&it).unwrap_or(&self.execution.recent_weight));
+        let spare = Units(slots * pace.0).saturating_sub(weights.sum());
+        spare.max(running.0.min(Units(pace.0 / 2))).min(logging.0)
     }
 }
 

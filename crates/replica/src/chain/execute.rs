@@ -17,6 +17,7 @@ use super::stream::{HeadStart, Stream};
 use super::{Around, Chain};
 use crate::chain::recovery::restore;
 use crate::chain::tree::{Candidate, Executed, MAX_VOUCHED, Stage, Stored, agree};
+use crate::io::Io;
 use crate::{Halt, HeldBatch, JobKind};
 
 /// How many blocks may hold batches in memory on their way to the chain. The window is wide while
@@ -107,7 +108,7 @@ impl Chain {
         let latest = self.target_height();
         let last_final = self.tree.best_final.as_ref().map_or(0, |it| it.block.height.0);
         let finality_lags = last_final + 1 < latest.0;
-        let vouches = around.io.is_producer() && self.tree.allows_vouching();
+        let reach = self.vouching_reach(&around.io);
         // For each candidate that is linked to the chain, how many blocks up to it are under way, and how
         // many are not logged.
         let (mut under_way, mut gathering) = (BTreeMap::new(), Vec::new());
@@ -130,11 +131,10 @@ impl Chain {
             under_way.insert(hash, (count, unlogged + u64::from(!is_logged)));
             // A log that is far behind catches up ahead of the execution only if finality waits for it.
             let is_abreast = latest.0 <= height.0 + LOGGING_BLOCKS;
-            let may_vouch = vouches
-                && before < self.sync_gap_blocks.min(MAX_VOUCHED as u64)
-                && (is_abreast || finality_lags);
+            let may_vouch = before < reach && (is_abreast || finality_lags);
             if before < window || may_vouch && !is_logged && unlogged < LOGGING_BLOCKS {
                 self.gather(around, hash);
+                self.offer_unchecked(around, hash);
                 let lacks_batches = |it: &Candidate| matches!(it.stage, Stage::Gathering(_));
                 gathering.extend(self.tree.get(hash).is_some_and(lacks_batches).then_some(hash));
                 self.store(around, hash);
@@ -148,6 +148,17 @@ impl Chain {
             }
         }
         Ok(gathering)
+    }
+
+    /// How many blocks this node may log and vouch for beyond those that it has run.
+    pub(crate) fn vouching_reach(&self, io: &Io<'_>) -> u64 {
+        let vouches = io.is_producer() && self.tree.allows_vouching();
+        if vouches { self.sync_gap_blocks.min(MAX_VOUCHED as u64) } else { 0 }
+    }
+
+    /// How many confirmed blocks it has yet to run.
+    pub(crate) fn blocks_behind(&self) -> u64 {
+        self.target_height().0.saturating_sub(self.confirmed().block.height.0)
     }
 
     /// The greatest height of a certified candidate that is linked to the trunk.
@@ -197,6 +208,7 @@ impl Chain {
         let sync = around.io.me.producer().is_some() && !is_passed;
         self.tree.get_mut(hash).expect("it was just found").stored = Stored::Writing;
         let weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
+        self.capacities.note_logged(block.height, weight, self.confirmed().block.height);
         let queued_ms = around.io.uptime_ms;
         let write = move || Ok(log.write_block(block, &batches, sync)?);
         around.run(JobKind::WriteBlock, write, move |chain, around, body| {
@@ -258,7 +270,7 @@ impl Chain {
             let Block { round, producer, .. } = *candidate.block;
             tracing::warn!(%round, %producer, reason, "a block is invalid");
         } else {
-            self.capacities.running.observe(around.io.params, weight, took);
+            self.capacities.note_run(around.io.params, weight, took);
         }
         if matches!(candidate.stage, Stage::Executing(_)) {
             candidate.stage = stage;

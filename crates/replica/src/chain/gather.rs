@@ -1,9 +1,9 @@
 //! Giving candidates the batches that they lack, as those arrive.
 
-use marrowgate_types::BatchHash;
+use marrowgate_types::{BatchHash, BlockHash};
 
-use super::Chain;
-use super::tree::Stage;
+use super::tree::{Candidate, Stage};
+use super::{Around, Chain};
 use crate::HeldBatch;
 use crate::io::Io;
 
@@ -18,6 +18,21 @@ impl Chain {
             }
         }
         self.tree.changed = changed;
+    }
+
+    /// The batches that uncertified candidates lack.
+    pub(crate) fn lacking_in_proposals(&self) -> impl Iterator<Item = BatchHash> {
+        let candidates = self.gathering.iter().filter_map(|&hash| self.tree.get(hash));
+        candidates.filter(|it| !it.certified).flat_map(Candidate::lacking)
+    }
+
+    /// Gives a certified candidate the unchecked batches that it lacks. A majority has checked them.
+    pub(super) fn offer_unchecked(&mut self, around: &Around<'_>, hash: BlockHash) {
+        let Some(candidate) = self.tree.get_mut(hash).filter(|it| it.certified) else { return };
+        let held = candidate.lacking().filter_map(|it| around.batches.get_unchecked(it));
+        for batch in Vec::from_iter(held) {
+            candidate.offer(&batch, around.io.roomiest);
+        }
     }
 
     pub(crate) fn offer_to_candidates(&mut self, io: &Io<'_>, batch: &HeldBatch) {

@@ -15,7 +15,7 @@ use crate::peers::Peers;
 /// The part of a slot that all work on a block may take, in percent. The rest is for the proposal's trip,
 /// and for catching up.
 const SHARE_PERCENT: u64 = 70;
-/// A producer that is this many blocks behind begins to lower the [capacity](super::capacity), if finality needs it.
+/// Extensions give way to a producer that is this many blocks behind, if finality needs it.
 const LAGGING_BLOCKS: u64 = 3;
 /// An unchanged report is repeated this often, in case it was lost.
 const REPEAT_MS: u64 = 30_000;
@@ -113,7 +113,7 @@ impl Chain {
 /// What all have room for but the slowest tenth, as far as the first of the `quorums` that they make up
 /// can spare those. It is at least a quarter of what most have, so a minority that lies or cannot keep
 /// up slows long work, and does not stop it. That does not hold while the final `quorum_lags`: extensions would
-/// keep its slowest behind, and blocks would be made smaller for it.
+/// keep its slowest behind, and in the end blocks would be made [smaller](super::capacity) for it.
 fn shared_room(mut rooms: Vec<u8>, quorums: [usize; 2], quorum_lags: bool) -> u8 {
     rooms.sort_unstable();
     let room = |rank: usize| rooms[rank].min(MAX_EXTENSIONS);

@@ -191,7 +191,7 @@ impl Mempool {
             });
             let store = move || inbox.lock().store_undone(blocks);
             around.run(JobKind::Settle, store, move |mempool, around, ()| {
-                (mempool.intake.undoing, around.may_undo) = (stored, true);
+                (mempool.intake.undoing, around.has_changed_blocks) = (stored, true);
             });
         }
         false

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `verify`, `verified`, `proven` | the checks that need no state, which other threads make first, and only once |
+//! | `unchecked` | the batches that a producer which is behind takes without those |
 //! | `overload` | decides how much of each class to take, at the door and in the inbox |
 //! | `inbox` | admits transactions, and keeps them on disk until a confirmed block holds them |
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
@@ -25,6 +26,7 @@ mod queue;
 mod receipts;
 mod relay;
 mod spreader;
+mod unchecked;
 mod verified;
 mod verify;
 mod window;
@@ -79,6 +81,8 @@ pub(crate) struct Mempool {
     stopping: bool,
     /// What its followers were last to be told.
     was_full: bool,
+    /// Whether a batch that was kept unchecked is being checked.
+    is_checking: bool,
 }
 
 /// The rest of the node, as far as the mempool may see it.
@@ -102,8 +106,8 @@ pub(crate) struct Around<'a> {
     pub(crate) arrived: Vec<(HeldBatch, bool)>,
     /// The batches of which another piece has come.
     pub(crate) coming: Vec<BatchHash>,
-    /// Set when blocks that could not be undone now can.
-    pub(crate) may_undo: bool,
+    /// Set when blocks that could not be undone now can, or may have got a batch that they lacked.
+    pub(crate) has_changed_blocks: bool,
     /// The stages of waits that have ended, with their milliseconds.
     pub(crate) timed: Vec<(crate::WaitStage, u64)>,
 }
@@ -206,6 +210,7 @@ impl Mempool {
             upstream,
             stopping,
             was_full: false,
+            is_checking: false,
         })
     }
 
@@ -285,10 +290,14 @@ impl Mempool {
 
     /// Takes a batch that has come whole.
     fn take_sent_batch(&mut self, around: &mut Around<'_>, from: Peer, batch: HeldBatch) {
+        self.acknowledge_whole(around, from, &batch);
+        self.take_batch(around, batch);
+    }
+
+    fn acknowledge_whole(&mut self, around: &Around<'_>, from: Peer, batch: &HeldBatch) {
         if around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES {
             self.receipts.owe(around, from, batch.hash().0);
         }
-        self.take_batch(around, batch);
     }
 
     fn take_batch(&mut self, around: &mut Around<'_>, batch: HeldBatch) {

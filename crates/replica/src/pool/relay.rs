@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use marrowgate_types::{Claim, ProducerId};
+use marrowgate_types::ProducerId;
 
+use super::unchecked::is_valid;
 use super::{Around, Exchange, Mempool};
 use crate::{Allowance, HeldBatch, JobKind, Message, Peer};
 use marrowgate_wire::chain_bytes_per_s;
@@ -144,11 +145,8 @@ impl Mempool {
             (around.verifier.clone(), around.io.producers, around.signed);
         let join = move || {
             let batch = HeldBatch::new(Piece::join(&pieces, producers)?);
-            let claims =
-                verifier.claims(Peer::Producer(author), &Message::Batches(vec![batch.clone()]));
-            (!signed || Claim::all_hold(claims.as_ref().ok()?))
-                .then_some(batch)
-                .filter(|_| claims.is_ok())
+            let is_unchecked = verifier.leaves_unchecked(Peer::Producer(author), &batch);
+            (is_unchecked || is_valid(&verifier, &batch, signed)).then_some((batch, is_unchecked))
         };
         around.run(
             JobKind::Join,
@@ -156,9 +154,12 @@ impl Mempool {
             move |mempool, around, joined| {
                 mempool.relay.joining_bytes -= length as usize;
                 match joined {
-                    Some(joined) => {
+                    Some((joined, is_unchecked)) => {
                         mempool.receipts.owe(around, Peer::Producer(author), batch.0);
-                        mempool.take_batch(around, joined);
+                        match is_unchecked {
+                            true => mempool.take_unchecked(around, &joined),
+                            false => mempool.take_batch(around, joined),
+                        }
                     }
                     None => {
                         tracing::warn!(%author, "a producer has spread a batch that is not valid")

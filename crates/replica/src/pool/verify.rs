@@ -5,6 +5,8 @@
 //! certified blocks, so they check no batch that they are fed.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use marrowgate_ledger::{check_chain, handover_claims};
 use marrowgate_types::{
@@ -36,6 +38,8 @@ pub struct Verifier {
     pub(crate) checked: Checked,
     pub(crate) verified: super::Verified,
     pub(crate) proven: super::Proven,
+    /// Whether this is a producer that only vouches, and so leaves batches [unchecked](super::unchecked).
+    pub(crate) is_behind: Arc<AtomicBool>,
 }
 
 type Claims = Result<Vec<Claim>, BadMessage>;
@@ -73,6 +77,24 @@ impl Verifier {
     #[must_use]
     pub fn with_committees_of(self, other: &Self) -> Self {
         Self { epochs: other.epochs.clone(), ..self }
+    }
+
+    pub(crate) fn set_behind(&self, is_behind: bool) {
+        self.is_behind.store(is_behind, Relaxed);
+    }
+
+    pub(super) fn leaves_unchecked(&self, from: Peer, batch: &HeldBatch) -> bool {
+        self.is_behind.load(Relaxed)
+            && from == Peer::Producer(batch.author())
+            && !batch.kind().is_pressing()
+            && self.batches(&self.epochs.committees(), std::slice::from_ref(batch), false).is_ok()
+    }
+
+    /// The batches of a message that is to be handed in at once, as [`Event::Unchecked`](crate::Event::Unchecked).
+    pub fn unchecked(&self, from: Peer, message: &Message) -> Option<Vec<HeldBatch>> {
+        let Message::Batches(batches) = message else { return None };
+        let is_unchecked = batches.iter().all(|it| self.leaves_unchecked(from, it));
+        (is_unchecked && !batches.is_empty()).then(|| batches.clone())
     }
 
     /// Decodes and verifies a message.

@@ -3,7 +3,8 @@
 //! What is sent is a *flight* until enough receipts have come back. The window is what has landed in
 //! the time of the quickest flight and a little more, so it grows while flights are quick, shrinks
 //! when they queue, and settles where the queues are that little long. Receipts come after the
-//! receivers' checks, so this covers every socket, relay and processor on the way.
+//! receivers' checks, so this covers every socket, relay and processor on the way. Only a producer that is
+//! [behind](super::unchecked) answers before it has checked.
 //!
 //! It changes only when a flight ends, and shrinks only by a part then. So it outlasts the gaps between
 //! a producer's batches, and the receivers' pause at each block.

@@ -31,7 +31,7 @@ impl Replica {
         let is_paused = self.syncer.is_fetching_state();
         let commit = self.with_chain(|chain, around| chain.work(around, is_paused))?;
         if !is_paused {
-            self.health.capacity = self.chain.capacity();
+            self.health.capacity = self.chain.capacity(&self.port.io());
         }
         if let Some(commit) = commit.filter(|it| self.may_undo(it.abandoned.clone())) {
             self.with_chain(|chain, around| chain.commit(around, commit));

@@ -29,7 +29,7 @@ impl Replica {
             upstream,
             arrived: Vec::new(),
             coming: Vec::new(),
-            may_undo: false,
+            has_changed_blocks: false,
             timed: Vec::new(),
         };
         let result = work(&mut self.mempool, &mut around);
@@ -39,8 +39,8 @@ impl Replica {
                 .into_iter()
                 .for_each(|producer| producer.stages.add(stage, ms));
         }
-        let Around { arrived, coming, may_undo, .. } = around;
-        self.chain.tree.changed |= may_undo;
+        let Around { arrived, coming, has_changed_blocks, .. } = around;
+        self.chain.tree.changed |= has_changed_blocks;
         coming.into_iter().for_each(|batch| self.chain.expect_batch(&self.port.io(), batch));
         for (batch, new) in arrived {
             self.chain.offer_to_candidates(&self.port.io(), &batch);
@@ -49,6 +49,18 @@ impl Replica {
             }
         }
         result
+    }
+
+    /// Has a producer that is behind leave new batches unchecked, and one that is not check those that it needs.
+    pub(super) fn tend_checks(&mut self) {
+        let vouches = self.chain.vouching_reach(&self.port.io()) > 0;
+        let behind = self.chain.blocks_behind();
+        self.verifier.set_behind(vouches && behind > 1);
+        let unchecked = |hash| self.batches.get_unchecked(hash);
+        let needed = (behind <= 1).then(|| self.chain.lacking_in_proposals().find_map(unchecked));
+        if let Some(batch) = needed.flatten() {
+            self.with_mempool(|mempool, around| mempool.check_unchecked(around, batch));
+        }
     }
 
     /// Whether the confirmed blocks at `heights`, which are the last, may leave the log. Until they

@@ -156,6 +156,7 @@ impl Replica {
                 checked: batches.checked(),
                 verified: crate::pool::Verified::default(),
                 proven: crate::pool::Proven::default(),
+                is_behind: Arc::default(),
             },
             mempool,
             archive: archive::open(&config, blocks, final_height)?,
@@ -207,6 +208,14 @@ impl Replica {
                 self.forget_closed();
             }
             Event::Received { from, message } => self.receive(from, message),
+            Event::Unchecked { from, batches } => {
+                if let Some(link) = self.peers.links.get_mut(&from) {
+                    link.hear(&self.port.epoch.params, self.port.uptime_ms);
+                    self.with_mempool(|mempool, around| {
+                        batches.iter().for_each(|batch| mempool.receive_unchecked(around, batch))
+                    });
+                }
+            }
             Event::Submit { ticket, transactions } => self.with_mempool(|mempool, around| {
                 mempool.submit(around, Source::Client(ticket), transactions);
             }),
@@ -309,6 +318,7 @@ impl Replica {
         self.feed_downstream();
         self.judge_readiness();
         self.judge_lag();
+        self.tend_checks();
         self.pulse();
         self.checkpoint();
         self.follow();

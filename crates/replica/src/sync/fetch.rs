@@ -66,10 +66,10 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    /// The missing batches that may be asked for beside the stripes. While little is on the way a repeat
+    /// Those of the `missing` batches that may be asked for beside the stripes. While little is on the way a repeat
     /// costs little, and gets past a silent peer. On a full link it would only delay the first reply.
-    fn worth_asking(&self, block: &Block, gathering: &Gathering, now_ms: u64) -> Vec<u16> {
-        let (missing, on_the_way) = (gathering.missing_positions(), self.batches.bytes());
+    fn worth_asking(&self, block: &Block, missing: Vec<u16>, now_ms: u64) -> Vec<u16> {
+        let on_the_way = self.batches.bytes();
         if on_the_way <= BYTES_BESIDE_STRIPES {
             missing
         } else if on_the_way <= FEW_BYTES + self.batches.window_bytes(now_ms) {
@@ -88,6 +88,17 @@ impl Fetcher {
         positions
     }
 
+    /// Takes note of the reply to a stripe of a block. Empty ones count as failures too: one large stripe fills the
+    /// pipes, so nothing else might ever be asked, and fail.
+    fn striped(&mut self, block: BlockHash, is_useful: bool, is_empty: bool) {
+        let attempts = self.attempts.entry(Want::Batches(block));
+        if is_useful {
+            attempts.and_modify(|attempts| attempts.failures = 0);
+        } else {
+            attempts.or_default().failures += u64::from(is_empty);
+        }
+    }
+
     /// Gives up on what was asked of a peer that is gone.
     pub(super) fn forget(&mut self, peer: Peer, uptime_ms: u64) {
         for attempts in self.attempts.values_mut() {
@@ -102,6 +113,13 @@ impl Fetcher {
 /// its proposal, and asking for what is about to arrive would double the checks when they are scarcest.
 fn grace_ms(around: &Around<'_>) -> u64 {
     (around.io.params.block_time_ms / 16).min(100)
+}
+
+/// The positions of the batches that a block lacks, but for those that are here and only await their check.
+fn absent(around: &Around<'_>, block: &Block, gathering: &Gathering) -> Vec<u16> {
+    let mut positions = gathering.missing_positions();
+    positions.retain(|&at| around.batches.get_unchecked(block.batches[usize::from(at)]).is_none());
+    positions
 }
 
 impl Syncer {
@@ -166,11 +184,15 @@ impl Syncer {
         let reach = BLOCKS_PER_REPLY as u64;
         let (near, far): (Vec<_>, Vec<_>) =
             around.chain.missing().iter().partition(|(height, _)| height.0 <= linked.0 + reach);
-        let mut wants: Vec<_> =
-            around.chain.gathering().iter().copied().map(Want::Batches).collect();
+        // A proposal may have lost, and must not take the room in the pipes from the block that won.
+        let mut gathering = around.chain.gathering().to_vec();
+        gathering.sort_by_key(|&hash| around.chain.tree.get(hash).is_none_or(|it| !it.certified));
+        let mut wants: Vec<_> = gathering.into_iter().map(Want::Batches).collect();
         wants
             .extend(near.iter().take(MAX_BY_HASH).map(|&(height, hash)| Want::Block(height, hash)));
-        if !far.is_empty() && linked.0 < confirmed.0 + 2 * reach {
+        // A producer vouches only for blocks that are linked.
+        let most_ahead = 2 * reach + around.chain.vouching_reach(&around.io);
+        if !far.is_empty() && linked.0 < confirmed.0 + most_ahead {
             wants.push(Want::Confirmed(linked.next()));
         }
         wants
@@ -203,7 +225,8 @@ impl Syncer {
                     around.io.reached(due_ms);
                     return;
                 }
-                let mut positions = self.fetcher.worth_asking(&candidate.block, gathering, now_ms);
+                let missing = absent(around, &candidate.block, gathering);
+                let mut positions = self.fetcher.worth_asking(&candidate.block, missing, now_ms);
                 if positions.is_empty() {
                     around.io.reached(now_ms + TIMEOUT_MS / 4);
                     return;
@@ -276,7 +299,7 @@ impl Syncer {
         }
         let batches =
             if let Response::Batches { batches, .. } = &response { &batches[..] } else { &[] };
-        let sizes = batches.iter().map(HeldBatch::size_bytes);
+        let (sizes, is_empty) = (batches.iter().map(HeldBatch::size_bytes), batches.is_empty());
         let stripe = self.fetcher.batches.answered(from, id, sizes, around.io.uptime_ms);
         // A reply that comes after its time-out is as good as any.
         let useful = match response {
@@ -286,16 +309,11 @@ impl Syncer {
             }
             Response::Nothing | Response::Checkpoint { .. } | Response::Chunks(_) => false,
         };
-        if let Some(&(hash, _)) = stripe.as_ref().and_then(|it| it.first()) {
-            let attempts = self.fetcher.attempts.entry(Want::Batches(hash));
-            if useful {
-                attempts.and_modify(|attempts| attempts.failures = 0);
-            } else {
-                attempts.or_default();
-            }
-        }
         let mut all = self.fetcher.attempts.values_mut();
         let Some(attempts) = all.find(|attempts| attempts.asked == Some((id, from))) else {
+            if let Some(&(hash, _)) = stripe.as_ref().and_then(|it| it.first()) {
+                self.fetcher.striped(hash, useful, is_empty);
+            }
             return;
         };
         attempts.asked = None;

@@ -351,6 +351,22 @@ impl Cluster {
             }
             return Ok(None);
         }
+        let verifier = node.replica.as_ref().expect("it is running").verifier();
+        if verifier.unchecked(from, &delivery.message).is_some() {
+            // It must still not overtake the lane's earlier messages.
+            let last_ms = node.links.get(&identity).map(|it| it.checked_ms[delivery.lane as usize]);
+            if let Some(last_ms) = last_ms.filter(|&it| it > self.now_ms) {
+                self.schedule(to, last_ms, Step::Check(delivery));
+                return Ok(None);
+            }
+            return Ok(self.deliver(to, delivery)?.map(|event| match event {
+                Event::Received { from, message } => match verifier.unchecked(from, &message) {
+                    Some(batches) => Event::Unchecked { from, batches },
+                    None => Event::Received { from, message },
+                },
+                other => other,
+            }));
+        }
         if node.processor == Processor::default() {
             return self.deliver(to, delivery);
         }
@@ -364,7 +380,6 @@ impl Cluster {
                     ..
                 }
         );
-        let verifier = node.replica.as_ref().expect("it is running").verifier();
         let claims = verifier.claims(from, &delivery.message).unwrap_or_default();
         let newer = self.earlier_batches.strip(&delivery.message).filter(|_| !claims.is_empty());
         let newer = newer.and_then(|it| verifier.claims(from, &it).ok());

@@ -54,7 +54,28 @@ impl Crowd {
     fn payment(&mut self) -> Transaction {
         let (contract, input) = (Address([1; 32]), vec![7; PAYMENT_BYTES as usize - 74]);
         let (value, max_units, tip) = (Amount::ZERO, Units(1), Amount::ZERO);
-        let call = Call { contract, method: String::new(), input, value, max_units, tip };
+        self.sign(Action::Call(Call {
+            contract,
+            method: String::new(),
+            input,
+            value,
+            max_units,
+            tip,
+        }))
+    }
+
+    /// Sends so many deployments, each of which fills a batch.
+    pub(crate) fn deploy_large_contracts(&mut self, count: u64) {
+        let module = format!(r#"(module (data "{}") (func (export "x")))"#, "x".repeat(258_000));
+        let code = wat::parse_str(module).unwrap();
+        let deploy = |_| self.sign(Action::Deploy { code: code.clone(), reads: Vec::new() });
+        let deployments = Vec::from_iter((0..count).map(deploy));
+        let ticket = self.cluster.submit(self.entrances[0], deployments);
+        self.cluster.run_ms(STEP_MS).unwrap();
+        assert_eq!(self.cluster.answer(ticket), Some(&vec![Ok(()); count as usize][..]));
+    }
+
+    fn sign(&mut self, action: Action) -> Transaction {
         self.sent += 1;
         let body = Body {
             chain: self.cluster.committee().chain(),
@@ -63,7 +84,7 @@ impl Crowd {
             conditions: Conditions::NONE,
             expires: None,
             key: None,
-            action: Action::Call(call),
+            action,
         };
         Transaction::new(body, Signature::ZERO).unwrap()
     }

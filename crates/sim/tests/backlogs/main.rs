@@ -3,6 +3,7 @@
 mod crowd;
 mod forewords;
 mod full_blocks;
+mod lost_proposals;
 mod parts;
 mod returners;
 mod slow_disks;

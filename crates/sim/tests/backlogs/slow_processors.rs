@@ -9,8 +9,8 @@ use crate::crowd::{Crowd, Record};
 const SLOW: usize = 4;
 
 /// Runs seven producers, of which two are cut off and a third takes `unit_ns` over a unit. Gives what
-/// happened once that had lasted, and the most blocks by which it was then behind.
-fn run(slot_ms: u64, per_s: u64, unit_ns: u64) -> (Record, u64) {
+/// happened once that had lasted.
+fn run(slot_ms: u64, per_s: u64, unit_ns: u64) -> Record {
     let mut setup = Setup::new(7, 0);
     setup.params.block_time_ms = slot_ms;
     let mut crowd = Crowd::new(setup, 0);
@@ -20,21 +20,76 @@ fn run(slot_ms: u64, per_s: u64, unit_ns: u64) -> (Record, u64) {
     crowd.cluster.nodes[SLOW].processor = Processor { cores: 2, unit_ns, ..Processor::default() };
     crowd.offer(per_s, 15 * slot_ms / 1_000);
     let record = crowd.offer(per_s, 15 * slot_ms / 1_000);
-    let [ahead, behind] = [0, SLOW].map(|at| crowd.cluster.view(at).confirmed.block.height.0);
-    println!("{per_s} a second, {unit_ns} ns a unit: {record:?}, {} behind", ahead - behind);
-    (record, ahead - behind)
+    println!("{per_s} a second, {unit_ns} ns a unit: {record:?}, {} behind", behind(&crowd));
+    record
 }
 
 #[test]
 fn senders_do_not_wait_for_one_that_needs_most_of_each_slot() {
-    let [(usual, _), (slow, _)] = [0, 17_000].map(|unit_ns| run(2_000, 100, unit_ns));
+    let [usual, slow] = [0, 17_000].map(|unit_ns| run(2_000, 100, unit_ns));
     assert!(10 * slow.longest_wait_ms <= 11 * usual.longest_wait_ms && slow.refused == 0);
 }
 
 #[test]
-fn blocks_shrink_until_one_that_cannot_carry_the_load_keeps_up() {
-    let (record, behind) = run(400, 2_000, 1_600);
-    assert!(record.refused > 0 && record.blocks == record.slots && behind <= 4);
+fn blocks_shrink_until_one_that_cannot_carry_the_load_keeps_within_the_blocks_that_it_may_vouch_for()
+ {
+    let mut setup = Setup::new(7, 0);
+    setup.settings.sync_gap_blocks = 24;
+    let mut crowd = Crowd::new(setup, 0);
+    crowd.entrances = vec![0, 1, 2];
+    crowd.cluster.partition([5, 6]);
+    crowd.cluster.nodes[SLOW].processor =
+        Processor { cores: 2, unit_ns: 1_600, ..Processor::default() };
+    let mut refused = 0;
+    for _ in 0..30 {
+        let record = crowd.offer(2_400, 2);
+        assert!(record.blocks == record.slots && record.longest_wait_ms < 2_500, "{record:?}");
+        assert!(behind(&crowd) < 24);
+        refused += record.refused;
+    }
+    assert!(refused > 0);
+}
+
+fn behind(crowd: &Crowd) -> u64 {
+    let [ahead, behind] = [0, SLOW].map(|at| crowd.cluster.view(at).confirmed.block.height.0);
+    ahead - behind
+}
+
+#[test]
+fn one_that_can_neither_run_nor_check_the_load_turns_no_sender_away_when_finality_needs_it() {
+    // Through one entrance batches go as pieces, and through four they go whole.
+    for (entrances, signature_ns) in [(1, 2_000_000), (4, 2_000_000), (4, 0)] {
+        let mut crowd = Crowd::new(Setup::new(7, 0), 0);
+        crowd.entrances = (0..entrances).collect();
+        crowd.cluster.nodes[SLOW].processor =
+            Processor { cores: 2, unit_ns: 3_000, signature_ns, ..Processor::default() };
+        let unneeded = crowd.offer(2_000, 4);
+        crowd.cluster.partition([5, 6]);
+        crowd.offer(2_000, 4);
+        let needed = crowd.offer(2_000, 8);
+        assert!(behind(&crowd) > 10 && needed.refused == 0, "{entrances}: {needed:?}");
+        assert!(
+            10 * needed.longest_wait_ms <= 11 * unneeded.longest_wait_ms,
+            "{unneeded:?}, {needed:?}"
+        );
+    }
+}
+
+#[test]
+fn one_that_comes_back_200_blocks_behind_vouches_before_it_has_run_them() {
+    let mut crowd = Crowd::new(Setup::new(7, 0), 0);
+    crowd.cluster.partition([SLOW, 5, 6]);
+    crowd.offer(5, 80);
+    crowd.cluster.nodes[SLOW].processor =
+        Processor { cores: 2, unit_ns: 400_000, ..Processor::default() };
+    crowd.cluster.partition([5, 6]);
+    crowd.offer(5, 6);
+    assert!(
+        behind(&crowd) > 180 && crowd.backlog() < 10,
+        "{}, {}",
+        behind(&crowd),
+        crowd.backlog()
+    );
 }
 
 #[test]

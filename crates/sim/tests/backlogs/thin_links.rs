@@ -144,6 +144,17 @@ fn blocks_go_on_after_a_surge_at_a_slow_processor() {
     blocks_go_on_after(Cause::SlowProcessor);
 }
 
+/// Among four, a majority is a final quorum. Here the thin one is needed only for finality, so it can fall behind.
+#[test]
+fn blocks_and_finality_go_on_among_five_of_seven() {
+    for cause in [Cause::Surge, Cause::ThinOneCutOff, Cause::LinkNarrows] {
+        let (slot_ms, kbit_per_s) = (2_000, 2_500);
+        let story =
+            Story { producers: 7, up: 5, entrances: 3, slot_ms, kbit_per_s, delay_ms: 30, cause };
+        assert_eq!(story.fault(0), None);
+    }
+}
+
 #[test]
 fn the_producer_that_sets_the_pace_is_named_while_it_does() {
     let mut setup = Setup::new(4, 0);

@@ -3,11 +3,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use marrowgate_consensus as consensus;
+use marrowgate_consensus::{self as consensus, leader};
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Condition, Halt, Message, Response, Update};
+use marrowgate_replica::{Condition, Event, Halt, HeldBatch, Message, Peer, Response, Update};
 use marrowgate_sim::{Checker, Processor, Setup};
-use marrowgate_types::{Address, BlockRef, Change, Hash, Phase, Rules};
+use marrowgate_types::{
+    Address, Batch, BatchKind, BlockRef, Change, Hash, Phase, ProducerId, Rules, Signature,
+    Transaction,
+};
 
 use crate::ALICE;
 use crate::backups::{last_of, restore};
@@ -228,4 +231,32 @@ fn a_laggard_stops_once_it_finds_that_it_has_vouched_for_a_false_root() {
     assert_eq!(net.run_until(4 * SLOT_MS, |_| false).unwrap_err().checker, Checker::Halt);
     let halt = net.nodes[LAGGARD].halt.take();
     assert!(matches!(halt, Some(Halt::RootDiffers { ours, .. }) if ours == block.state_root));
+}
+
+#[test]
+fn a_batch_that_was_kept_unchecked_is_checked_before_a_vote_and_not_fetched_again() {
+    for is_forged in [false, true] {
+        let mut net = Net::new(4, 0);
+        net.mid_slot();
+        let next = leader(net.committee(), net.view(0).round).index();
+        let (author, height) = (ProducerId((next as u16 + 1) % 4), net.confirmed_height(next));
+        let mut payment = net.transfers(ALICE, 1).remove(0);
+        if is_forged {
+            payment = Transaction::new(payment.body().clone(), Signature::ZERO).unwrap();
+        }
+        let batches = vec![HeldBatch::new(Batch::new(author, BatchKind::Ordinary, vec![payment]))];
+        net.tamper = Some(Box::new(|_, _, message| match message {
+            Message::Batches(_) | Message::Reply { response: Response::Batches { .. }, .. } => None,
+            _ => Some(message),
+        }));
+        // The next leader proposes it, whatever its signature. The two who could make a majority have it unchecked.
+        let from = Peer::Producer(author);
+        for at in [2, 3].map(|it| (next + it) % 4) {
+            net.hand(at, Event::Unchecked { from, batches: batches.clone() });
+        }
+        net.hand(next, Event::Received { from, message: Message::Batches(batches) });
+        net.run_slots(4);
+        let paid = net.view(next).confirmed.state.balance(ALICE).unwrap().0;
+        assert!(net.confirmed_height(next) > height && paid == u128::from(!is_forged), "{paid}");
+    }
 }

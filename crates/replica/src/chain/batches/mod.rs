@@ -6,7 +6,7 @@
 
 mod cancels;
 mod checked;
-mod fetched;
+mod reserve;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
@@ -20,8 +20,9 @@ use marrowgate_wire::{ShortName, short_name};
 
 use self::cancels::{Cancels, named};
 pub(crate) use self::checked::Checked;
-use self::fetched::Fetched;
+use self::reserve::Reserve;
 use crate::HeldBatch;
+use crate::chain::tree::MAX_VOUCHED;
 use crate::limits::{
     HOLD_BLOCKS, MAX_BLOCK_BATCHES, URGENT_SHARE, WAITING_SHARE, batch_weight, blocks_in,
     send_weight,
@@ -98,7 +99,11 @@ pub(crate) struct Batches {
     /// Batches that may have yet to reach the others, and that the next block leaves out.
     held_back: BTreeSet<BatchHash>,
     checked: Checked,
-    fetched: Fetched,
+    /// Those that were fetched for a proposal, in case its round fails. The next leader names the same ones, and a voter
+    /// on a thin link that fetched them anew in every round would never have them all. Nothing proves their author.
+    fetched: Reserve,
+    /// Those whose signatures nobody here has checked. Only a certified block may have them.
+    unchecked: Reserve,
 }
 
 impl Batches {
@@ -116,7 +121,8 @@ impl Batches {
             withholding: BTreeMap::new(),
             held_back: BTreeSet::new(),
             checked: Checked::default(),
-            fetched: Fetched::default(),
+            fetched: Reserve::default(),
+            unchecked: Reserve::default(),
         }
     }
 
@@ -158,6 +164,19 @@ impl Batches {
     /// Keeps a batch that this node has asked for, and whose signatures it has checked.
     pub(crate) fn keep_fetched(&mut self, batch: &HeldBatch) {
         self.fetched.add(batch, self.height);
+    }
+
+    pub(crate) fn get_unchecked(&self, hash: BatchHash) -> Option<HeldBatch> {
+        self.unchecked.get(hash)
+    }
+
+    pub(crate) fn keep_unchecked(&mut self, batch: &HeldBatch) {
+        // Its block is far ahead of this node's.
+        self.unchecked.add(batch, Height(self.height.0 + MAX_VOUCHED as u64));
+    }
+
+    pub(crate) fn drop_unchecked(&mut self, hash: BatchHash) {
+        self.unchecked.remove(hash);
     }
 
     pub(crate) fn of_kind(&self, kind: BatchKind) -> impl Iterator<Item = &HeldBatch> {
@@ -358,6 +377,7 @@ impl Batches {
         for &hash in hashes {
             self.remove(hash);
             self.fetched.remove(hash);
+            self.unchecked.remove(hash);
         }
         self.checked.add(hashes);
         self.confirmed.push_back(hashes.iter().copied().collect());
@@ -373,6 +393,7 @@ impl Batches {
     fn advance(&mut self, height: Height, life: u64) {
         self.height = height;
         self.fetched.trim(height);
+        self.unchecked.trim(height);
         self.withholding.retain(|_, until| *until > height);
         let stale = |it: &Entry| Some(it.batch.author()) != self.me && it.since.0 + life < height.0;
         let stale = self.entries.iter().filter(|(_, entry)| stale(entry));

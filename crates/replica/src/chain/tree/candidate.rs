@@ -79,10 +79,6 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
-    pub(crate) fn missing_count(&self) -> usize {
-        self.missing.len()
-    }
-
     pub(crate) fn missing_positions(&self) -> Vec<u16> {
         let missing = (0..).zip(&self.batches).filter(|(_, batch)| batch.is_none());
         missing.map(|(position, _)| position).collect()
@@ -132,6 +128,12 @@ impl Candidate {
             self.stage = Stage::Gathered(gathering.batches.drain(..).flatten().collect());
         }
         true
+    }
+
+    /// The batches that it is still gathering.
+    pub(crate) fn lacking(&self) -> impl Iterator<Item = BatchHash> {
+        let gathering = if let Stage::Gathering(it) = &self.stage { Some(it) } else { None };
+        gathering.into_iter().flat_map(|it| it.missing.keys().copied())
     }
 
     /// All its batches, if they are in memory.

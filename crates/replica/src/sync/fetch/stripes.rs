@@ -6,7 +6,7 @@
 use marrowgate_types::{BlockHash, Height};
 use rand::seq::SliceRandom;
 
-use super::grace_ms;
+use super::{absent, grace_ms};
 use crate::chain::tree::Stage;
 use crate::peers::Link;
 use crate::sync::{Around, Syncer};
@@ -55,15 +55,16 @@ impl Syncer {
         };
         let certified = candidate.certified;
         let is_deep = certified && height.0 + LEAST_DEPTH <= tip;
+        let missing = absent(around, &candidate.block, gathering);
         let lacks_many = around.io.is_producer()
-            && gathering.missing_count() > self.fetcher.batches.items_in(FEW_BYTES)
+            && missing.len() > self.fetcher.batches.items_in(FEW_BYTES)
             && (certified || gathering.progress_ms + grace_ms(around) <= around.io.uptime_ms);
         let (striping, slack) = match (is_deep, lacks_many) {
             (true, _) => (Striping::FromHolders, 0),
             (false, true) => (Striping::FromNeighbours, LEAST_DEPTH),
             (false, false) => return Striping::No,
         };
-        let mut wanted = self.fetcher.unasked(&candidate.block, gathering.missing_positions(), 0);
+        let mut wanted = self.fetcher.unasked(&candidate.block, missing, 0);
         // A block lists its large batches together, and a pipe counts on the usual size.
         wanted.shuffle(around.random);
         let mut holders = self.holders(around, height, slack);

@@ -1,7 +1,4 @@
-//! The batches that were fetched for a proposal, in case its round fails.
-//!
-//! The next leader names the same ones. Without these a voter on a thin link would fetch them anew in
-//! every round, and never have them all. Nothing proves their author, so this node proposes none.
+//! Batches that this node keeps for a while in case a block names them, and that it never proposes itself.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,14 +11,14 @@ const MAX_BYTES: usize = 32 << 20;
 const LIFE_BLOCKS: u64 = 32;
 
 #[derive(Debug, Default)]
-pub(super) struct Fetched {
+pub(super) struct Reserve {
     batches: BTreeMap<BatchHash, HeldBatch>,
     /// Each with the confirmed height at its arrival.
     arrivals: VecDeque<(Height, BatchHash)>,
     bytes: usize,
 }
 
-impl Fetched {
+impl Reserve {
     pub(super) fn get(&self, hash: BatchHash) -> Option<HeldBatch> {
         self.batches.get(&hash).cloned()
     }
