@@ -19,6 +19,8 @@ Writing them took 3.6 s, in one run of a development build on 8 cores. No bank h
 
 ## Reading reports
 
+[One reconciler](one-reconciler.md) has since replaced the readers' own decisions.
+
 The reference is in the field that banks quote back, so a return needs no trace number and no record. What took thought is which entries are *not* returns:
 
 | The report has | Taking it for a return would | It is |

@@ -1,6 +1,6 @@
 //! A bank's reports of the payments that it has not made.
 
-use marrowgate_treasury::bank::{Report, Returned};
+use marrowgate_treasury::bank::{Notice, Report};
 
 pub(crate) fn reports() -> Vec<Vec<u8>> {
     let nacha = [
@@ -26,13 +26,12 @@ pub(crate) fn reports() -> Vec<Vec<u8>> {
 /// No payment is made up, and every refusal can be printed.
 pub(crate) fn check(bytes: &[u8]) -> bool {
     let read = Report::read(bytes, 6).inspect_err(|error| assert_ne!(error.to_string(), ""));
-    let Ok(mut report) = read else { return false };
-    assert!(report.returned.len() <= bytes.len() / 8, "{report:?}");
+    let Ok(report) = read else { return false };
+    assert!(report.notices.len() <= bytes.len() / 4, "{report:?}");
     // Only these can spell a letter in another way.
-    let is_plain = bytes.is_ascii() && !bytes.iter().any(|it| b"&!?".contains(it));
-    if report.narrow([7; 32]).is_ok() && is_plain {
-        for Returned::Row { reference: name, .. } | Returned::File(name) in &report.returned {
-            assert!(bytes.windows(name.len()).any(|it| it == name.as_bytes()), "{name}");
+    if bytes.is_ascii() && !bytes.iter().any(|it| b"&!?".contains(it)) {
+        for Notice { id, .. } in report.notices.iter().filter(|it| !it.id.is_empty()) {
+            assert!(bytes.windows(id.len()).any(|it| it == id.as_bytes()), "{id}");
         }
     }
     true

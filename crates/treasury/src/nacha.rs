@@ -3,9 +3,12 @@
 //! A file is lines of 94 characters. Whatever passes [`Origin::check`], [`account`] and [`check_payment`] fits
 //! its field, so a payout that is sealed can be written.
 
+mod days;
+
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
+pub(crate) use self::days::{banking_day_from, day_of};
 use crate::bank::Account;
 use crate::pain001::{BadAccount, Unfit, can_spell, in_basic_letters};
 
@@ -18,6 +21,7 @@ pub(crate) const MAX_FILE_CENTS: u128 = 999_999_999_999;
 const MODIFIERS: &[u8; 36] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
 /// A file's trace numbers rise, and have seven digits. So they begin again well before those run out.
 const TRACES: u64 = 9_000_000;
+const MINUTE_MS: u64 = 60_000;
 const MAX_NAME_CHARS: usize = 70;
 
 /// Whether `text` is a routing number, by its first two digits and its check digit.
@@ -91,6 +95,11 @@ pub(crate) struct Heading<'a> {
     pub(crate) purpose: &'a str,
 }
 
+/// The first minute after those that so many `files` of a payout are dated in, in milliseconds since 1970.
+pub(crate) fn minute_after(made_ms: u64, files: u64) -> u64 {
+    (made_ms / MINUTE_MS + files.div_ceil(MODIFIERS.len() as u64)) * MINUTE_MS
+}
+
 fn capitals(text: &str, most: usize) -> String {
     in_basic_letters(text, most).to_ascii_uppercase()
 }
@@ -125,7 +134,7 @@ impl Origin<'_> {
         };
         // A bank takes two files with one day, minute and modifier for duplicates.
         let (minutes, modifier) = (place / 36, char::from(MODIFIERS[(place % 36) as usize]));
-        let made = UNIX_EPOCH + Duration::from_millis(made_ms + minutes * 60_000);
+        let made = UNIX_EPOCH + Duration::from_millis(made_ms + minutes * MINUTE_MS);
         let made = humantime::format_rfc3339_seconds(made).to_string();
         let short = |day: &str| day[2..10].replace('-', "");
         let (made_day, made_time) = (short(&made), made[11..16].replace(':', ""));

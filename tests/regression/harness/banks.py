@@ -33,6 +33,25 @@ def require(is_sound: bool, what: str) -> None:
         raise FaultError(f"the bank cannot take a file, because of {what}")
 
 
+def reason(code: str, words: str = "") -> str:
+    text = f"<AddtlInf>{words}</AddtlInf>" * bool(words)
+    return f"<StsRsnInf><Rsn><Cd>{code}</Cd></Rsn>{text}</StsRsnInf>"
+
+
+def booking(it: Credit, side: str, code: str = "") -> str:
+    why = f"<RtrInf><Rsn><Cd>{code}</Cd></Rsn></RtrInf>" * bool(code)
+    return (
+        f'<Ntry><Amt Ccy="EUR">{it.amount}</Amt><CdtDbtInd>{side}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>'
+        f"<NtryDtls><TxDtls><Refs><EndToEndId>{it.reference}</EndToEndId></Refs>{why}</TxDtls>"
+        "</NtryDtls></Ntry>"
+    )
+
+
+def statement(entries: str) -> str:
+    namespace = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"
+    return f'<Document xmlns="{namespace}"><BkToCstmrStmt><Stmt>{entries}</Stmt></BkToCstmrStmt></Document>'
+
+
 class Bank:
     """It takes pain.001, and answers with pain.002."""
 
@@ -70,21 +89,48 @@ class Bank:
         return [it for it in letter.credits if it.account in self.closed]
 
     def report(self, letter: Letter, returned: list[Credit]) -> str:
+        return self.answer(letter, returned, "RJCT", reason("AC04"))
+
+    def answer(self, letter: Letter, named: list[Credit], status: str, why: str, counts: str = "") -> str:
         rows = "".join(
-            f"<TxInfAndSts><OrgnlEndToEndId>{it.reference}</OrgnlEndToEndId><TxSts>RJCT</TxSts>"
-            "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf></TxInfAndSts>"
-            for it in returned
+            f"<TxInfAndSts><OrgnlEndToEndId>{it.reference}</OrgnlEndToEndId><TxSts>{status}</TxSts>{why}"
+            "</TxInfAndSts>"
+            for it in named
         )
         batch = f"<OrgnlPmtInfAndSts><OrgnlPmtInfId>{letter.id}</OrgnlPmtInfId>{rows}</OrgnlPmtInfAndSts>"
-        return self.status(letter, "PART", batch)
+        return self.status(letter, "PART", batch, counts)
 
     def rejection(self, letter: Letter) -> str | None:
-        return self.status(letter, "RJCT", "")
+        return self.status(letter, "RJCT", "", reason("FF01"))
 
-    def status(self, letter: Letter, code: str, batch: str) -> str:
+    def odd_reports(self, letter: Letter, unpaid: list[Credit]) -> dict[str, str]:
+        """Ways to tell of `unpaid` payments that a reader may not expect."""
+        tally = (
+            f"<NbOfTxsPerSts><DtldNbOfTxs>{len(unpaid)}</DtldNbOfTxs><DtldSts>RJCT</DtldSts></NbOfTxsPerSts>"
+        )
+        return {
+            "cancellations": self.answer(letter, unpaid, "CANC", ""),
+            "free text": self.answer(letter, unpaid, "RJCT", reason("NARR", "Konto erloschen")),
+            "unlisted codes": self.answer(letter, unpaid, "RJCT", reason("ZZ47")),
+            "missing ids": self.report(letter, unpaid).replace(unpaid[0].reference, "NOTPROVIDED"),
+            "wrong counts": self.answer(letter, unpaid[1:], "RJCT", reason("AC04"), tally),
+        }
+
+    def false_alarms(self, letter: Letter, paid: Credit) -> dict[str, str]:
+        """Reports that speak of a payment which its member has got, and keeps."""
+        out, back = booking(paid, "DBIT"), booking(paid, "CRDT", "AC04")
+        return {
+            "second uploads": self.status(letter, "RJCT", "", reason("NARR", "Already received")),
+            "second uploads without funds": self.status(letter, "RJCT", "", reason("AM04")),
+            "second payments": self.answer(letter, [paid], "ACSC", "") + self.report(letter, [paid]),
+            "recalls": statement(out + out + booking(paid, "CRDT", "FOCR")),
+            "reversals": statement(out + back + out.replace("<Sts>", "<RvslInd>true</RvslInd><Sts>")),
+        }
+
+    def status(self, letter: Letter, code: str, batch: str, more: str = "") -> str:
         return (
             '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.002.001.10"><CstmrPmtStsRpt>'
-            f"<OrgnlGrpInfAndSts><OrgnlMsgId>{letter.id}</OrgnlMsgId><GrpSts>{code}</GrpSts>"
+            f"<OrgnlGrpInfAndSts><OrgnlMsgId>{letter.id}</OrgnlMsgId><GrpSts>{code}</GrpSts>{more}"
             f"</OrgnlGrpInfAndSts>{batch}</CstmrPmtStsRpt></Document>"
         )
 
@@ -114,9 +160,26 @@ class AmericanBank(Bank):
         return Letter(lines[1][20:40].strip(), credits)
 
     def report(self, letter: Letter, returned: list[Credit]) -> str:
+        return self.returns(letter, returned, "R02")
+
+    def odd_reports(self, letter: Letter, unpaid: list[Credit]) -> dict[str, str]:
+        return {
+            "unlisted codes": self.returns(letter, unpaid, "R99"),
+            "missing ids": self.report(letter, unpaid).replace(unpaid[0].reference, " " * 15),
+        }
+
+    def false_alarms(self, letter: Letter, paid: Credit) -> dict[str, str]:
+        return {
+            "second uploads": self.returns(letter, [paid], "R24"),
+            "second payments": self.returns(letter, [paid], "R23"),
+            "recalls": self.returns(letter, [paid], "R06"),
+            "reversals": self.report(letter, [paid]) + self.returns(letter, [paid], "R68"),
+        }
+
+    def returns(self, letter: Letter, returned: list[Credit], code: str) -> str:
         lines, total = [f"101 {ROUTING}", f"5220{'CO-OP':16}{letter.id}"], sum(it.amount for it in returned)
         for it in returned:
-            lines += [f"621{ROUTING}{it.account:17}{int(it.amount * 100):010}{it.reference}", "799R02"]
+            lines += [f"621{ROUTING}{it.account:17}{int(it.amount * 100):010}{it.reference}", f"799{code}"]
         lines += ["8220", f"9{1:06}{1:06}{2 * len(returned):08}{0:022}{int(total * 100):012}"]
         return "".join(f"{it:94}\r\n" for it in lines)
 

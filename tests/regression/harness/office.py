@@ -21,6 +21,8 @@ class FaultError(Exception):
 class Office:
     """Its board is its founder, or two of three officers. Unless it `is_calm`, its commands die."""
 
+    currency = "EUR"
+
     def __init__(self, net: Net, seed: int, *, has_board: bool, is_calm: bool) -> None:
         self.net, self.seed, self.rng, self.is_calm = net, seed, random.Random(seed), is_calm
         self.terminal, self.truth = Terminal(net, random.Random(seed)), Truth()
@@ -31,7 +33,7 @@ class Office:
         self.treasury, self.register = made["treasury"], made["register"]
         self.account = self.give_an_account(last)
         self.set_up("transfer", self.treasury, 100_000)
-        self.set_up(*self.words("bank offer", "--currency", "EUR"))
+        self.set_up(*self.words("bank offer", "--currency", self.currency))
         self.officers, self.threshold = [self.founder], 1
         if has_board:
             board = [net.officer() for _ in range(3)]

@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import random
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -57,8 +58,10 @@ def without_zeros(figures: Mapping[str, float]) -> dict[str, float]:
 
 class Payouts(Story):
     def __init__(self, net: Net, seed: int, *, has_board: bool, is_calm: bool) -> None:
+        self.bank, self.currency = (AmericanBank(), "USD") if seed & 2 else (Bank(), "EUR")
         super().__init__(net, seed, has_board=has_board, is_calm=is_calm)
-        self.bank = AmericanBank() if seed & 2 else Bank()
+        # The bank draws from numbers of its own.
+        self.whims = random.Random(seed)
         self.decided, self.folder = Decided(), self.terminal.shared
         self.accounts, self.owners = dict[Person, str](), dict[str, Person]()
         self.written, self.sent, self.returns = list[Payout](), dict[str, bytes](), list[Payout]()
@@ -191,11 +194,38 @@ class Payouts(Story):
             report = self.rng.choice([self.bank.rejection(letter), None])
             words = ("--report", self.save(report)) if report else ("--rejected", file)
             self.hear(payout, letter.credits, words)
-        elif returned := self.bank.pay(letter):
-            self.hear(payout, returned, self.naming(letter, returned))
+            return
+        if returned := self.bank.pay(letter):
+            self.hear(payout, returned, self.naming(payout, letter, returned))
+        if not self.is_calm:
+            for it in [it for it in letter.credits if it not in returned][:1]:
+                self.hear_a_false_alarm(payout, self.bank.false_alarms(letter, it))
 
-    def naming(self, letter: Letter, returned: list[Credit]) -> Words:
-        if self.rng.random() < 0.6:
+    def some_report(self, reports: dict[str, str]) -> Path:
+        kind = self.whims.choice(list(reports))
+        self.terminal.counts[kind] += 1
+        return self.save(reports[kind])
+
+    def hear_a_false_alarm(self, payout: Payout, reports: dict[str, str]) -> None:
+        """The officers give the command this report as any other. Nobody's coins may change."""
+        words = self.words(
+            "bank return", "--of", payout.id, "--report", self.some_report(reports), *self.name()
+        )
+        for officer in self.officers[: self.threshold]:
+            self.terminal.run(officer, *words)
+
+    def naming(self, payout: Payout, letter: Letter, returned: list[Credit]) -> Words:
+        """The treasurer relies on an odd report unless the command says that it holds something back."""
+        is_reported = self.rng.random() < 0.6
+        if not self.is_calm and self.whims.random() < 0.6:
+            report = ("--report", self.some_report(self.bank.odd_reports(letter, returned)))
+            words = self.words("bank return", "--of", payout.id, *report, "--id", "trial", "--dry-run")
+            trial = self.terminal.run(self.officers[0], *words)
+            if not trial.returncode:
+                return report
+            if "held back" not in trial.stderr:
+                raise FaultError("an unpaid payment was not named to the treasurer")
+        elif is_reported:
             return "--report", self.save(self.bank.report(letter, returned))
         file = self.save("reference\n" + "".join(f"{it.reference}\n" for it in returned))
         return "--references", file, "--rows", len(returned), "--total", sum(it.amount for it in returned)

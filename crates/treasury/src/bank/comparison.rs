@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use hashbrown::HashMap;
 
+use super::fund::payouts;
 use super::{Account, BankError, Fund, Record, Records, Result};
 use crate::Payment;
 
@@ -46,13 +47,7 @@ impl Comparison {
         let shared = places.chunk_by(PartialEq::eq).map(<[_]>::len).filter(|&it| it > 1).sum();
         drop(places);
         let (mut new, mut changed, mut unseen) = (accounts.len() as u64, 0, Vec::new());
-        let mut paid = Vec::<Payment>::new();
-        while let page @ [_, ..] =
-            &*fund.view::<Vec<Payment>>("dividends", &(paid.len() as u32)).await?
-        {
-            paid.extend_from_slice(page);
-        }
-        for Payment { order, .. } in paid.into_iter().rev() {
+        for Payment { order, .. } in payouts(fund).await?.into_iter().rev() {
             let Some(bank) = order.kind.bank().filter(|it| it.seal != record.seal() && new > 0)
             else {
                 continue;

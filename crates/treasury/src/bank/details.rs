@@ -39,17 +39,16 @@ impl Details {
         let (mut written, [amount, withheld, retained]) = (Ok(()), [Amount::ZERO; 3]);
         let blank =
             ListRow { address: NOBODY, amount, withheld, retained, note: b"", by_bank: false };
-        let mut has_first_zero = false;
-        bank_details::each_account(source, headings, format, |line, id, account| {
-            has_first_zero |= account.number.starts_with('0');
-            let bytes = encode(&account);
-            ids.push(u32::try_from(line).unwrap_or(u32::MAX), &id, blank);
-            hasher.update(&encode(&id)).update(&bytes);
-            bounds.push(bounds[bounds.len() - 1] + bytes.len() as u64);
-            if written.is_ok() {
-                written = out.write_all(&bytes);
-            }
-        })?;
+        let has_first_zero =
+            bank_details::each_account(source, headings, format, |line, id, account| {
+                let bytes = encode(&account);
+                ids.push(u32::try_from(line).unwrap_or(u32::MAX), &id, blank);
+                hasher.update(&encode(&id)).update(&bytes);
+                bounds.push(bounds[bounds.len() - 1] + bytes.len() as u64);
+                if written.is_ok() {
+                    written = out.write_all(&bytes);
+                }
+            })?;
         if ids.rows() != rows {
             return Err(BankError::WrongRows { stated: rows, found: ids.rows() });
         }

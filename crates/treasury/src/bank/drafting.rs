@@ -6,7 +6,7 @@ use marrowgate_types::{Address, Amount, Hash, encode};
 use super::fund::numbers;
 use super::record::Draft;
 use super::{
-    BankError, Details, Entry, Fund, Header, Instruction, Record, Records, Result, Returns,
+    BankError, Details, Entry, Format, Fund, Header, Instruction, Record, Records, Result, Returns,
 };
 use crate::{
     Digest, Due, Error, ListPlan, Listed, Member, Order, Origin, Page, Payment, PaymentKind,
@@ -94,7 +94,11 @@ impl Request<'_> {
         }
         let mut salt = [0; 32];
         getrandom::fill(&mut salt).expect("the system has random numbers");
-        self.draft_with(fund, records, plans, (salt, now_ms)).await
+        let made_ms = match self.instruction.format {
+            Format::Nacha { .. } => records.free_minute(now_ms)?,
+            Format::Pain001 { .. } => now_ms,
+        };
+        self.draft_with(fund, records, plans, (salt, made_ms)).await
     }
 
     async fn draft_with(
@@ -119,7 +123,8 @@ impl Request<'_> {
                 it.revision,
             ),
         };
-        let (id, request, instruction) = (self.id.into(), self.digest(), self.instruction.clone());
+        let (id, request, instruction) =
+            (self.id.into(), self.digest(), self.instruction.dated(made_ms)?);
         let header = Header { salt, id, amount, due, revision, request, made_ms, instruction };
         let mut draft = Draft::begin(records.drafts()?, header)?;
         let mut add = |mut entry: Entry, position: Option<usize>| {

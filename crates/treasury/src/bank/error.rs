@@ -43,6 +43,8 @@ pub enum BankError {
          it, or take them out of the bank details, so that they get coins"
     )]
     TooLarge(String, String),
+    #[error("{0} is a weekend or a holiday, and a NACHA file needs a banking day: the next is {1}")]
+    NoBankingDay(String, String),
     #[error("nobody in the bank details would get anything: leave out --bank to pay in coins")]
     NobodyByBank,
     #[error("the bank would pay more rows than references have digits for")]
@@ -110,11 +112,31 @@ pub enum BankError {
     UnknownReference(String, String),
     #[error("{0} is given twice")]
     RepeatedReference(String),
-    #[error(
-        "the bank has returned another amount for {0} than it was to pay. If it has only kept a charge, name the returns \
-         with --references"
-    )]
+    #[error("{0} has another amount than its payout has for it")]
     OtherAmount(String),
+    #[error(transparent)]
+    Report(#[from] super::BadReport),
+    #[error(
+        "the bank's own reports, which are kept beside the record, show that it has paid {}. If that has come back \
+         since, give the statement that shows it with --report",
+        some(.0)
+    )]
+    ShownPaid(Vec<String>),
+    #[error(
+        "the bank has refused {0} as a duplicate, so it may have paid the first copy. Ask it. If it has paid \
+         neither, state the --rows and the --total of all that you name"
+    )]
+    Duplicate(String),
+    #[error(
+        "this treasury's coin is worth one {0}, but this would pay {1}. Leave out --currency, or have the board \
+         change the currency with `treasury bank offer`"
+    )]
+    OtherCurrency(String, String),
+    #[error(
+        "these payments came back in {0}, but this would pay the same figures in {1}. Leave out --currency, or \
+         credit them in coins"
+    )]
+    ReturnedInOther(String, String),
     #[error("no return is named")]
     NoReturns,
     #[error("these have been credited or paid again already: {}", some(.0))]

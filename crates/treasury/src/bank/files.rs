@@ -1,5 +1,6 @@
 //! Splits a record into the bank's files, and writes them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::ops::RangeInclusive;
@@ -23,8 +24,10 @@ pub struct WrittenFile {
     pub rows: u64,
     /// Their sum.
     pub total: Amount,
-    /// How many of them have come back, and been credited or paid again.
+    /// How many of them have come back, and been or are being credited or paid again.
     pub returned: u64,
+    /// The ids of those credits that are not final yet.
+    pub awaits: BTreeSet<String>,
 }
 
 /// The payments of each file in turn.
@@ -57,24 +60,26 @@ fn span(credits: &[Credit]) -> RangeInclusive<u64> {
     credits[0].reference.row..=credits[credits.len() - 1].reference.row
 }
 
-/// The rows of each file.
-pub(super) fn spans(record: &Record) -> Result<Vec<RangeInclusive<u64>>> {
-    split(record).map(|file| Ok(span(&file?.1))).collect()
+/// The rows of each file, and their sum.
+pub(super) fn spans(record: &Record) -> Result<Vec<(RangeInclusive<u64>, Amount)>> {
+    let sums = |credits: &[Credit]| (span(credits), credits.iter().map(|it| it.amount).sum());
+    split(record).map(|file| Ok(sums(&file?.1))).collect()
 }
 
 /// Writes the files of the payout `id` into the folder `out`, with the same bytes every time. `fund` must show
-/// final blocks only.
+/// final blocks only. The rows `being_credited` count as returned.
 pub async fn write_files(
     fund: &impl Fund,
     records: &Records,
-    id: &str,
+    (id, being_credited): (&str, &BTreeMap<u64, String>),
     out: &Path,
 ) -> Result<Vec<WrittenFile>> {
     records.require_none_lost(fund, None).await?;
     let (order, bank) = fund::paid(fund, id).await?;
     let record = records.open(id, bank.seal)?;
     verify(fund, &order, &record).await?;
-    let (header, returned) = (record.header(), returned_rows(fund, &order, &record).await?);
+    let (header, done) = (record.header(), returned_rows(fund, &order, &record).await?);
+    let returned = BTreeSet::from_iter(done.iter().chain(being_credited.keys()).copied());
     make_folder(out)?;
     records.note_written(&record)?;
     let write = |file: Result<(FileId, Vec<Credit>)>| {
@@ -94,12 +99,14 @@ pub async fn write_files(
                 Ok(_) => {}
             }
         }
+        let waiting = being_credited.range(span(&credits)).filter(|it| !done.contains(it.0));
         Ok(WrittenFile {
             id: file,
             path,
             rows,
             total: credits.iter().map(|it| it.amount).sum(),
             returned,
+            awaits: waiting.map(|it| it.1.clone()).collect(),
         })
     };
     let (mut files, mut written) = (split(&record), Vec::new());

@@ -115,6 +115,18 @@ impl Instruction {
         step.map(Amount).ok_or(BankError::UnsoundInstruction)
     }
 
+    /// The same for a record that is made at this time. NACHA's files must name a banking day.
+    pub(super) fn dated(&self, made_ms: u64) -> Result<Self> {
+        let Format::Nacha { .. } = self.format else { return Ok(self.clone()) };
+        let day = nacha::banking_day_from(self.day.as_deref(), made_ms);
+        match &self.day {
+            Some(asked) if *asked != day => Err(BankError::NoBankingDay(asked.clone(), day)),
+            // Without a day the files are those of earlier releases, whose pending records still match.
+            None if day == nacha::day_of(made_ms) => Ok(self.clone()),
+            _ => Ok(Self { day: Some(day), ..self.clone() }),
+        }
+    }
+
     /// Checks the instruction, and returns what checks a payment of it to the member with an id.
     pub(super) fn checker(
         &self,

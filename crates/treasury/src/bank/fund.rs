@@ -52,6 +52,15 @@ pub(super) async fn sealed(fund: &impl Fund, seal: &Digest) -> Result<Option<Pay
     Ok(fund.view("sealed", seal).await?)
 }
 
+/// Every dividend and list, oldest first.
+pub(super) async fn payouts(fund: &impl Fund) -> Result<Vec<Payment>> {
+    let mut paid = Vec::<Payment>::new();
+    while let page @ [_, ..] = &*fund.view::<Vec<_>>("dividends", &(paid.len() as u32)).await? {
+        paid.extend_from_slice(page);
+    }
+    Ok(paid)
+}
+
 /// The bank payout with this id, and its bank's part.
 pub(super) async fn paid(fund: &impl Fund, id: &str) -> Result<(Order, BankPart)> {
     let payment: Option<Payment> = fund.view("payment", &id).await?;

@@ -9,16 +9,21 @@
 //! - An account counts once the board has approved a record that has it. So each approver states how many are
 //!   [new or changed](Comparison).
 //! - A row that the bank returns is paid again at most once, which the fund sees to.
+//! - A bank's report credits a row only if it proves that no copy of it was paid.
 
 mod comparison;
+mod currency;
 mod details;
 mod drafting;
 mod error;
+mod evidence;
 mod files;
 mod format;
 mod fund;
 mod payout;
 mod put_back;
+mod reasons;
+mod reconcile;
 mod record;
 mod records;
 mod reference;
@@ -27,19 +32,22 @@ mod returns;
 mod verify;
 
 pub use self::comparison::{Comparison, Novelty};
+pub use self::currency::Currency;
 pub use self::details::Details;
 pub use self::drafting::{Request, Rows};
 pub use self::error::BankError;
+pub use self::evidence::Evidence;
 pub use self::files::{WrittenFile, write_files};
 pub use self::format::{Account, Credit, Format, Instruction, MAX_FILE_ROWS, usual_currency};
 pub use self::fund::Fund;
 pub use self::payout::Payout;
 pub use self::put_back::put_back;
+pub use self::reconcile::{Doubt, Findings, HeldBack};
 pub use self::record::{Entry, Header, Record};
 pub use self::records::{Records, UNFINISHED};
 pub use self::reference::{FileId, Reference};
-pub use self::report::{BadReport, MAX_REPORT_BYTES, Report};
-pub use self::returns::{Returned, Returns};
+pub use self::report::{BadReport, Event, MAX_REPORT_BYTES, Money, Notice, Report, Scope};
+pub use self::returns::{Returned, Returns, is_put_back, rows_being_credited};
 pub use self::verify::verify;
 
 type Result<T> = std::result::Result<T, BankError>;

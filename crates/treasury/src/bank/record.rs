@@ -117,6 +117,11 @@ impl Record {
         Ok(Self { file, path: path.into(), seal, header })
     }
 
+    /// What the file at `path` says of its payout, unchecked. That is quick even for a long record.
+    pub(super) fn peek(path: &Path) -> Option<Header> {
+        header_of(&mut BufReader::new(File::open(path).ok()?))
+    }
+
     /// Its hash.
     pub fn seal(&self) -> Digest {
         self.seal

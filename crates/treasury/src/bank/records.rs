@@ -3,10 +3,12 @@
 //! A record cannot be made again, so it lies in both before its payout is proposed or approved. It is named
 //! `ID.SEAL.record`. Before the first of its files is written, it gets a *note* named `ID.SEAL.written`, which
 //! says that the bank may have paid, whatever the chain remembers. Each approver has a note `ID.SEAL.approved`.
+//! Each report of the bank's that speaks of the payout is kept as `ID.SEAL.HASH.report`.
 
-use std::fs::{self, DirBuilder, File};
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use marrowgate_types::{Address, Hash, Timeline};
@@ -14,12 +16,13 @@ use marrowgate_types::{Address, Hash, Timeline};
 use super::error::at;
 use super::fund::sealed;
 use super::returns::is_put_back;
-use super::{BankError, Fund, Record, Result};
-use crate::{Digest, Order, Payment};
+use super::{BankError, Format, Fund, Header, Record, Report, Result, files};
+use crate::{Digest, Order, Payment, nacha};
 
 const RECORD: &str = "record";
 const WRITTEN: &str = "written";
 const APPROVED: &str = "approved";
+const REPORT: &str = "report";
 /// How the name of a file begins until it is whole. What a crash leaves has accounts, so it is not hidden.
 pub const UNFINISHED: &str = "unfinished-bank-file-";
 
@@ -30,7 +33,7 @@ pub struct Records {
     /// What its notes hold. The folders may have those of other treasuries too.
     owner: String,
     /// How many decimal places a coin has. A record that said otherwise would pay a multiple.
-    decimals: u8,
+    pub(super) decimals: u8,
 }
 
 impl Records {
@@ -112,6 +115,71 @@ impl Records {
         missing.try_for_each(|path| save(path, |out| writeln!(out, "{text}")))
     }
 
+    /// Keeps a bank's report that speaks of the payout with this `id` and `seal`.
+    pub(super) fn keep_report(&self, id: &str, seal: Digest, bytes: &[u8]) -> Result<()> {
+        let paths = self.named(id, seal, &format!("{}.{REPORT}", Hash::of(bytes)));
+        for (folder, path) in self.folders.iter().zip(paths) {
+            if !fs::read(&path).is_ok_and(|it| it == bytes) {
+                make_folder(folder)?;
+                save(&path, |out| out.write_all(bytes))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Each report that has been kept for that payout, in whichever folder has a sound copy.
+    pub(super) fn reports(&self, id: &str, seal: Digest) -> Result<Vec<(Hash, Report)>> {
+        let (start, mut all) = (format!("{id}.{}", Hash(seal)), BTreeMap::new());
+        for path in self.listing()? {
+            let Some((_, hash)) = note_name(&path, REPORT).filter(|it| it.0 == start) else {
+                continue;
+            };
+            if !matches!(all.get(&hash), Some(Ok(_))) {
+                let bytes = fs::read(&path).map_err(at(&path))?;
+                let report = Report::read(&bytes, self.decimals).ok();
+                let sound = report.filter(|_| Hash::of(&bytes).0 == hash);
+                all.insert(hash, sound.ok_or(BankError::Damaged(path)));
+            }
+        }
+        all.into_iter().map(|(hash, report)| Ok((Hash(hash), report?))).collect()
+    }
+
+    /// The first time from `now_ms` on that dates no NACHA file of these records, since a bank would take two files
+    /// of one minute for one file sent twice.
+    pub(super) fn free_minute(&self, now_ms: u64) -> Result<u64> {
+        /// The files of one payout take up far less.
+        const NEAR_MS: u64 = 3_600_000;
+        let mut free_ms = now_ms;
+        for path in self.listing()? {
+            if let Some((_, seal)) = note_name(&path, RECORD)
+                && let Some(Header { made_ms, instruction, .. }) = Record::peek(&path)
+                && matches!(instruction.format, Format::Nacha { .. })
+                && made_ms.abs_diff(now_ms) < NEAR_MS
+                && let Ok(files) = Record::open(&path, seal).and_then(|it| files::spans(&it))
+            {
+                free_ms = free_ms.max(nacha::minute_after(made_ms, files.len() as u64));
+            }
+        }
+        Ok(free_ms)
+    }
+
+    /// Every file in the two folders.
+    fn listing(&self) -> Result<Vec<PathBuf>> {
+        let mut all = Vec::new();
+        for folder in &self.folders {
+            match fs::read_dir(folder) {
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
+                listing => {
+                    for file in listing.map_err(at(folder))? {
+                        all.push(file.map_err(at(folder))?.path());
+                    }
+                }
+            }
+        }
+        Ok(all)
+    }
+
     /// The id and the seal of each payout whose files have been written, and which the fund lacks.
     pub(super) async fn lost(&self, fund: &impl Fund) -> Result<Vec<(String, Digest)>> {
         self.lacking(fund, WRITTEN, |text| text == self.owner).await
@@ -125,23 +193,17 @@ impl Records {
         counts: impl Fn(&str) -> bool,
     ) -> Result<Vec<(String, Digest)>> {
         let mut lost = Vec::new();
-        for folder in &self.folders {
-            let listing = match fs::read_dir(folder) {
-                Err(error)
-                    if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
-                {
-                    continue;
+        for path in self.listing()? {
+            let Some((id, seal)) = note_name(&path, ending) else { continue };
+            let text = fs::read_to_string(&path);
+            if text.as_ref().is_ok_and(|it| !counts(it.trim())) || has_seal(fund, &seal).await? {
+                continue;
+            }
+            match text {
+                // Release 0.6.0 let no other login read a note. That approval is not this officer's.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied && ending == APPROVED => {
                 }
-                listing => listing.map_err(at(folder))?,
-            };
-            for file in listing {
-                let path = file.map_err(at(folder))?.path();
-                if let Some((id, seal)) = note_name(&path, ending)
-                    && counts(fs::read_to_string(&path).map_err(at(&path))?.trim())
-                    && !has_seal(fund, &seal).await?
-                {
-                    lost.push((id.to_owned(), seal));
-                }
+                text => lost.push(text.map(|_| (id.to_owned(), seal)).map_err(at(&path))?),
             }
         }
         lost.sort();
@@ -206,11 +268,25 @@ pub(super) fn make_folder(folder: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(at(folder))
 }
 
-/// Writes a file that only its owner can read. It appears whole or not at all, and then outlasts a power cut.
+/// Lets the group read `file`, if its `folder` has been set up for that group to share.
+fn share(file: &File, folder: &Path) -> io::Result<()> {
+    let folder = fs::metadata(folder)?;
+    let [inherits_group, group_writes, others_enter] =
+        [0o2000, 0o020, 0o007].map(|bits| folder.mode() & bits != 0);
+    let is_shared = group_writes && (inherits_group || !others_enter);
+    if is_shared && fchown(file, None, Some(folder.gid())).is_ok() {
+        file.set_permissions(Permissions::from_mode(0o640))?;
+    }
+    Ok(())
+}
+
+/// Writes a file that only its owner can read, or those who share its folder. It appears whole or not at all, and
+/// then outlasts a power cut.
 pub(super) fn save(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> Result<()> {
     let folder = path.parent().unwrap_or(path);
     let saved =
         tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder).and_then(|mut file| {
+            share(file.as_file(), folder)?;
             write(file.as_file_mut())?;
             file.as_file().sync_all()?;
             file.persist(path)?;

@@ -50,6 +50,20 @@ impl Reference {
         let found = Self { seal, row: number_in(parts(text.trim())?[1])? };
         text.trim().eq_ignore_ascii_case(&found.to_string()).then_some(found)
     }
+
+    /// Each with this `seal` that is in a text, even if the text's lines were broken in the middle of it.
+    pub(super) fn all_in(seal: Digest, text: &str) -> Vec<Self> {
+        let text = String::from_iter(text.split_whitespace()).to_ascii_uppercase();
+        let whole = |(at, _)| Self::parse(seal, text.get(at..=at + SEAL_LETTERS + ROW_DIGITS)?);
+        let mut all = Vec::from_iter(text.match_indices(&letters_of(&seal)).filter_map(whole));
+        all.dedup();
+        all
+    }
+
+    /// Whether `text` has the letters of this `seal`, as a reference that is cut short or garbled does.
+    pub(super) fn is_hinted_at(seal: Digest, text: &str) -> bool {
+        text.to_ascii_uppercase().contains(&letters_of(&seal))
+    }
 }
 
 fn parts(text: &str) -> Option<[&str; 3]> {
@@ -79,6 +93,12 @@ impl FileId {
         let mut parts = text.trim().rsplit('-');
         let number = number_in(parts.next()?.split('.').next()?)?;
         parts.next()?.eq_ignore_ascii_case(&letters_of(&seal)).then_some(Self { seal, number })
+    }
+
+    /// The first with this `seal` whose id, or that of one of its batches, is a word of `text`.
+    pub(super) fn first_in(seal: Digest, text: &str) -> Option<Self> {
+        let parse = |word| Self::parse(seal, word);
+        text.split_whitespace().find_map(|word| parse(word.strip_suffix("-2").unwrap_or(word)))
     }
 }
 

@@ -9,7 +9,10 @@ use marrowgate_types::{Address, Amount};
 use super::fund::{self, each_bank_row};
 use super::payout::origin_now;
 use super::{BankError, Entry, FileId, Fund, Payout, Record, Records, Reference, Result, files};
-use crate::{Banked, Digest, Due, Error, Order, Origin, Page, Payment, PaymentKind, Row};
+use crate::{
+    Banked, Digest, Due, Error, Fate, Order, Origin, Page, Part, Payment, PaymentKind, Reader, Row,
+    Upload,
+};
 
 /// What a bank says that it has not paid.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -35,12 +38,13 @@ pub struct Returns {
     entries: Vec<Entry>,
 }
 
-pub(super) fn is_put_back(order: &Order) -> bool {
+/// Whether `order` repeats a payout that a restore has lost.
+pub fn is_put_back(order: &Order) -> bool {
     matches!(order.kind, PaymentKind::Banked(Banked { is_put_back: true, .. }))
 }
 
 /// Hands over each of the bank's rows of `order` with the number in its reference, while `visit` wants more.
-async fn each_numbered(
+pub(super) async fn each_numbered(
     fund: &impl Fund,
     order: &Order,
     mut visit: impl FnMut(u64, Row) -> bool,
@@ -73,6 +77,32 @@ pub(super) async fn returned_rows(
             if !note(reference.row, entry.address) {
                 break;
             }
+        }
+    }
+    Ok(rows)
+}
+
+/// The rows of the payout `of` whose credit has been uploaded and may yet be paid, or is paid but not final. Each
+/// has the id of that credit. `fund` must show confirmed blocks.
+pub async fn rows_being_credited(fund: &Reader, of: &str) -> Result<BTreeMap<u64, String>> {
+    let (seal, mut rows) = (fund::paid(fund, of).await?.1.seal, BTreeMap::new());
+    for Upload { order, chunks, .. } in fund.uploads("").await? {
+        let is_whole = order.kind.upload().is_some_and(|it| it.chunks == chunks);
+        if !is_whole || order.kind.origin().is_none_or(|it| it.seal != seal) {
+            continue;
+        }
+        let proposal = fund.proposal_of(&order).await?.0;
+        let paid = fund.payment(&order.id).await?;
+        let is_alive = match &paid {
+            Some(paid) => paid.order == order,
+            None => fund.recorded_fate(Part::Fund, proposal).await? != Fate::Revoked,
+        };
+        if is_alive {
+            let note = |row: Row| {
+                rows.extend(Reference::parse(seal, &row.note).map(|it| (it.row, order.id.clone())));
+                Ok::<_, Error>(())
+            };
+            fund.each_row(&order, paid.is_some(), note).await?;
         }
     }
     Ok(rows)
@@ -114,7 +144,7 @@ impl Returns {
                         Some(spans) => spans,
                         None => &*spans.insert(files::spans(&records.open(of, seal)?)?),
                     };
-                    (spans.get(number as usize - 1).ok_or_else(|| unknown(name))?.clone(), None)
+                    (spans.get(number as usize - 1).ok_or_else(|| unknown(name))?.0.clone(), None)
                 }
             };
             for row in rows {
@@ -165,6 +195,11 @@ impl Returns {
         }
         let (_, origin) = origin_now(fund, seal, entries.iter().map(|it| it.paid).sum()).await?;
         Ok(Self { origin, revision: order.kind.upload().map_or(0, |it| it.revision), entries })
+    }
+
+    /// The seal of their payout.
+    pub fn seal(&self) -> Digest {
+        self.origin.seal
     }
 
     /// Each row, with its reference as its note.

@@ -57,13 +57,14 @@ pub fn each_id(
     )
 }
 
-/// Hands over the line, the id and the account of each row that has an account.
+/// Hands over the line, the id and the account of each row that has an account. Says whether any account's number
+/// begins with 0.
 pub(crate) fn each_account(
     source: Source<'_>,
     headings: [Option<&str>; 4],
     format: &Format,
     mut visit: impl FnMut(usize, String, Account),
-) -> Result<(), SheetErrors> {
+) -> Result<bool, SheetErrors> {
     let is_american = matches!(format, Format::Nacha { .. });
     let account = |record: &Record<'_>, name: &str| {
         let bank = match record.cell(3)? {
@@ -76,23 +77,31 @@ pub(crate) fn each_account(
         true => account(it, "-").is_ok(),
         false => it.cell(2).is_ok_and(|number| format.account("-", number, "").is_ok()),
     };
+    let (mut has_first_zero, mut as_numbers) = (false, BadRows::default());
     let take = |record: Record<'_>| {
         if record.row.is_decoration() || record.cell(2)?.is_empty() {
             return Ok(());
         } else if record.cell(0)?.is_empty() {
             return Err(Mistake::Empty("member"));
         }
-        visit(record.line(), id::read(record.cell(0)?)?, account(&record, &record.text(1)?)?);
+        let (id, account) = (id::read(record.cell(0)?)?, account(&record, &record.text(1)?)?);
+        has_first_zero |= account.number.starts_with('0');
+        if record.is_bare_number(2) {
+            as_numbers.add(record.line(), Mistake::AccountAsNumber);
+        }
+        visit(record.line(), id, account);
         Ok(())
     };
     if !is_american {
-        return records::read(source, &columns(headings), has_account, take);
+        return records::read(source, &columns(headings), has_account, take).map(|()| false);
     }
     let columns = std::array::from_fn::<_, 5, _>(|at| {
         let ((name, also), chosen) = (AMERICAN_COLUMNS[at], headings.get(at).copied().flatten());
         Column { name, also, chosen, is_optional: false }
     });
-    records::read(source, &columns, has_account, take)
+    records::read(source, &columns, has_account, take)?;
+    // With no first zero at all, it is for the treasurer to say that none was lost.
+    if has_first_zero { as_numbers.check().map(|()| true) } else { Ok(false) }
 }
 
 /// Fails if a row has an account but no id that can be read, since it may be anyone's.

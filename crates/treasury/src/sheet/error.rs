@@ -110,6 +110,11 @@ pub enum Mistake {
     RepeatedCandidate { name: String, first_line: usize },
     #[error("{0}")]
     BankAccount(crate::pain001::BadAccount),
+    #[error(
+        "the account is stored as a number, which drops any first zeros, while other accounts begin with 0: format \
+         its cell as text, and type it again from the member's form"
+    )]
+    AccountAsNumber,
     #[error("{} may stand for a missing id: write the id, or give the member's address", quoted(.0))]
     Placeholder(String),
     #[error("{} is no reference of a payout, which has six letters, eight digits and a letter", quoted(.0))]

@@ -84,6 +84,10 @@ impl Record<'_> {
         self.row.flaw(at).map_or(Ok(self.row.value(at)), |flaw| Err(Mistake::Flawed(name, flaw)))
     }
 
+    pub(super) fn is_bare_number(&self, column: usize) -> bool {
+        self.row.bare_numbers.contains(&self.positions[column])
+    }
+
     pub(super) fn text(&self, column: usize) -> Result<String, Mistake> {
         let text = words(self.cell(column)?);
         if text.contains(char::REPLACEMENT_CHARACTER) {

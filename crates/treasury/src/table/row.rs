@@ -15,6 +15,8 @@ pub(crate) struct Row {
     pub(crate) zero_formulas: Vec<usize>,
     /// Those with any other result, in a workbook whose writer has asked for it to be computed anew.
     pub(crate) stale_formulas: Vec<usize>,
+    /// Those that hold a number, whose format would not show a first zero that was typed.
+    pub(crate) bare_numbers: Vec<usize>,
     /// The columns of a CSV file's row that are in quotes.
     pub(crate) quoted: Vec<usize>,
     /// Whether a quotation mark that is left open has made one cell of several, or of several rows.

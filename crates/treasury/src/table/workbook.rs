@@ -137,6 +137,9 @@ impl<'a> Workbook<'a> {
                     None => None,
                 };
                 let (text, flaw) = shown(cell.get_value(), format);
+                let is_bare = matches!(cell.get_value(), DataRef::Int(_) | DataRef::Float(_))
+                    && format.and_then(least_digits).is_none_or(|it| it < text.len());
+                row.bare_numbers.extend(is_bare.then_some(column));
                 row.cells.extend(std::iter::repeat_n("", column - row.cells.len()));
                 row.cells.push_field(&text);
                 row.flaws.extend(flaw.map(|flaw| (column, flaw)));

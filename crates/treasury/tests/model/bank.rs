@@ -341,7 +341,12 @@ impl Town {
 
     fn write(&mut self, id: &str) -> Outcome {
         let out = self.dir.path().join("files");
-        let files = match block_on(write_files(&self.now.chain, &self.records, id, &out)) {
+        let files = match block_on(write_files(
+            &self.now.chain,
+            &self.records,
+            (id, &BTreeMap::new()),
+            &out,
+        )) {
             Err(BankError::Lost(_)) if !self.lost().is_empty() => return Ok(()),
             Err(BankError::NoSuchPayout(_)) => return Ok(()),
             written => written.map_err(|it| it.to_string())?,

@@ -1,11 +1,12 @@
 //! `bank files` and `bank put-back`: what follows from a payout's record.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Context;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::bank::{self, WrittenFile};
-use marrowgate_treasury::{Banked, PaymentKind};
+use marrowgate_treasury::{Banked, PaymentKind, Reader};
 use marrowgate_types::Address;
 use serde_json::json;
 
@@ -51,9 +52,17 @@ pub(super) async fn files(
 ) -> anyhow::Result<()> {
     let books = Books::open(connect(global).await?.at(Level::Final), treasury).await?;
     let records = bank_payout::records(&books, global).await?;
-    let files = bank::write_files(&books.reader, &records, &id, &out).await;
+    let latest = Reader::new(&books.client.at(Level::Confirmed), books.reader.treasury());
+    let files = async {
+        let credits = match latest.payment(&id).await? {
+            Some(_) => bank::rows_being_credited(&latest, &id).await?,
+            None => BTreeMap::new(),
+        };
+        bank::write_files(&books.reader, &records, (&id, &credits), &out).await
+    };
+    let files = files.await;
     let (files, mut notes) = (files.context("not all files were written")?, Notes::default());
-    for WrittenFile { id, path, rows, total, returned } in &files {
+    for WrittenFile { id, path, rows, total, returned, awaits } in &files {
         let sums = format!("{rows} payments, {}", books.coins(*total));
         match path {
             Some(path) => notes.text.add("file", format_args!("{}: {sums}", path.display())),
@@ -62,6 +71,12 @@ pub(super) async fn files(
                 format_args!("{id}: {sums}. Send no copy of it, since {returned} have come back"),
             ),
         };
+        for credit in awaits {
+            let words = format!(
+                "their credit {credit:?} is not final. If it is a mistake, revoke it or `treasury discard --id {credit}`"
+            );
+            notes.text.add("", words);
+        }
     }
     let in_json = files.iter().map(|it| {
         json!({

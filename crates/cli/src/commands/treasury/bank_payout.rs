@@ -5,12 +5,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use marrowgate_treasury::bank::{
-    self, Account, BankError, Comparison, Details, Entry, Format, Instruction, MAX_FILE_ROWS,
-    Novelty, Payout, Record, Records, Request, Rows,
+    self, Account, BankError, Comparison, Currency, Details, Entry, Format, Instruction,
+    MAX_FILE_ROWS, Novelty, Payout, Record, Records, Request, Rows,
 };
 use marrowgate_treasury::sheet::{LineSpan, Source};
 use marrowgate_treasury::{
-    Ahead, Banked, Error, Fate, FundAction, Order, Part, PaymentKind, Row, SharedIds,
+    Ahead, Banked, Digest, Error, Fate, FundAction, Order, Part, PaymentKind, Row, SharedIds,
     check_new_name,
 };
 
@@ -74,7 +74,7 @@ pub(super) struct BankArgs {
     no_first_zeros: bool,
     #[command(flatten)]
     novelties: Novelties,
-    /// What a coin is worth one unit of [default: that of cash-outs, or EUR for an --iban in the euro area, or USD]
+    /// What a coin is worth one unit of [default: that of cash-outs or earlier payouts, or else EUR for an --iban in the euro area, or USD]
     #[arg(long, value_name = "CODE", requires = "bank")]
     currency: Option<String>,
     /// The day on which the bank should pay, such as 2027-05-31 [default: that of the proposal]
@@ -160,7 +160,13 @@ impl BankArgs {
         self.bank.is_some()
     }
 
-    pub(super) async fn instruction(&self, books: &Books) -> anyhow::Result<Instruction> {
+    /// That of a new payout, or of one that pays the returns of the payout with the seal `origin`.
+    pub(super) async fn instruction(
+        &self,
+        books: &Books,
+        origin: Option<Digest>,
+        global: &Global,
+    ) -> anyhow::Result<Instruction> {
         let has_pots = books.reader.pots().await?.is_some();
         ensure!(
             has_pots,
@@ -168,8 +174,20 @@ impl BankArgs {
         );
         let (format, payer) = self.format_and_payer()?;
         let usual = if self.routing.is_some() { Some("USD") } else { bank::usual_currency(&payer) };
-        let offered = books.reader.cash_out_terms().await?.map(|it| it.currency);
-        let currency = self.currency.clone().or(offered).or(usual.map(String::from));
+        let earlier = async || {
+            anyhow::Ok(Currency::of(&books.reader, &records(books, global).await?, origin).await?)
+        };
+        let currency = match &self.currency {
+            Some(given) => Some(given.clone()),
+            None => match earlier().await.context("nothing was sent")? {
+                Currency::Open => usual.map(String::from),
+                Currency::Known(known) => Some(known),
+                Currency::Unknown => bail!(
+                    "nothing was sent: the records of the earlier payouts are not here, so their currency is \
+                     unknown. Name their folder with --records, or give the same --currency as they had"
+                ),
+            },
+        };
         let currency = currency
             .context("nothing was sent: say what a coin is worth one of, as with --currency CHF")?;
         let instruction = Instruction {
@@ -287,6 +305,7 @@ impl BankArgs {
                 .draft(fund, &records, plans, (before, now_ms))
                 .await
                 .context("nothing was sent")?;
+            Currency::check(fund, &records, &record).await.context("nothing was sent")?;
             if before.is_none_or(|it| it.seal() != record.seal()) {
                 require_none_pending(books, id).await?;
                 instruction.day.iter().try_for_each(|day| require_near(day))?;
@@ -402,6 +421,10 @@ async fn verified(
         (records(books, global).await?, order.kind.bank().unwrap_or_default().seal);
     let record = records.open(&order.id, seal).context("nothing was sent")?;
     bank::verify(&books.reader, order, &record).await.context("nothing was sent")?;
+    // The bank has paid what is put back, and what is paid needs no approval.
+    if !bank::is_put_back(order) && books.reader.payment(&order.id).await?.is_none() {
+        Currency::check(&books.reader, &records, &record).await.context("nothing was sent")?;
+    }
     Ok((records, record))
 }
 

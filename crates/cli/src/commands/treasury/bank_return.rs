@@ -1,17 +1,14 @@
 //! `bank return --of`: rows of a payout that the bank did not pay.
 
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::bank::{
-    BankError, MAX_REPORT_BYTES, Records, Report, Returned, Returns, Rows,
-};
+use marrowgate_treasury::bank::{BankError, Evidence, HeldBack, Records, Returned, Returns, Rows};
 use marrowgate_treasury::sheet::returns;
 use marrowgate_treasury::{SharedIds, check_new_name};
 
 use super::bank_payout::{self, BankArgs, Proposing};
+use super::bank_report::{self, note};
 use super::books::Books;
 use super::desk::SendArgs;
 use super::notes::Notes;
@@ -20,9 +17,6 @@ use super::stream::{Cell, Stream};
 use super::table_file::{self, SkipRows};
 use crate::Global;
 use crate::send::parse_coins;
-
-/// How many references a note names.
-const MOST_NAMED: usize = 10;
 
 #[derive(clap::Args)]
 pub(super) struct Return {
@@ -89,16 +83,36 @@ impl Return {
         Ok(all)
     }
 
-    /// What has come back of the payout `of`, but for what another payment has dealt with.
-    async fn find(&self, books: &Books, records: &Records, of: &str) -> anyhow::Result<Returns> {
+    /// What has come back of the payout `of`, but for what another payment has dealt with. It adds to `held`
+    /// what a report leaves in doubt.
+    async fn find(
+        &self,
+        (books, records): (&Books, &Records),
+        of: &str,
+        held: &mut Vec<HeldBack>,
+    ) -> anyhow::Result<Returns> {
         ensure!(
             self.rows.is_some() || (self.given.is_empty() && self.references.is_none()),
             "nothing was sent: give the --rows and the --total that the bank has paid back, by its statement. If it \
              has not had these payments' file, it would still pay them: delete that file, and give it to --rejected"
         );
         let (fund, mut returned) = (&books.reader, self.returned()?);
-        if let Some(path) = &self.report {
-            returned.extend(reported(books, path, of).await?);
+        let has_file = returned.iter().any(|it| matches!(it, Returned::File(_)));
+        let report = self.report.as_deref().map(bank_report::read).transpose()?;
+        let evidence = Evidence::gather(fund, records, of, report.as_deref()).await;
+        let evidence = evidence.with_context(|| match &self.report {
+            Some(path) => format!("nothing was sent for {}", path.display()),
+            None => "nothing was sent".into(),
+        })?;
+        match self.all {
+            true => evidence.require_none_paid(),
+            false => evidence.require_unpaid(&returned, self.rows.is_some()),
+        }
+        .context("nothing was sent")?;
+        if report.is_some() {
+            let (findings, proved) = evidence.findings(&returned);
+            *held = bank_report::print(findings);
+            returned.extend(proved);
         }
         let found = match self.all {
             true => Returns::all(fund, of).await,
@@ -115,7 +129,6 @@ impl Return {
             );
         }
         let closed = returns.leave_out_closed(fund, &self.id).await.context("nothing was sent")?;
-        let has_file = returned.iter().any(|it| matches!(it, Returned::File(_)));
         ensure!(
             closed.is_empty() || !has_file || self.rows.is_some(),
             "nothing was sent: {} of these payments have come back before, so the bank may have paid the rest of \
@@ -127,33 +140,32 @@ impl Return {
     }
 }
 
-fn note(all: &[String], words: &str) {
-    let first = &all[..all.len().min(MOST_NAMED)];
-    all.first().inspect(|_| eprintln!("note: {words} ({} in all): {first:?}", all.len()));
-}
-
-/// What the bank's report at `path` returns of the payout `of`. It says what else the report has.
-async fn reported(books: &Books, path: &Path, of: &str) -> anyhow::Result<Vec<Returned>> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|it| it.take(MAX_REPORT_BYTES as u64 + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    let refusal = || format!("nothing was sent, because of {}", path.display());
-    let mut report = Report::read(&bytes, books.params.decimals).with_context(refusal)?;
-    let bank = books.reader.payment(of).await?.and_then(|it| it.order.kind.bank());
-    let bank =
-        bank.ok_or_else(|| BankError::NoSuchPayout(of.into())).context("nothing was sent")?;
-    let others = report.narrow(bank.seal).with_context(refusal)?;
-    note(&others, "these returns are of other payouts or payments, and are left out");
-    note(
-        &report.changes,
-        "these were paid, but the bank asks you to correct their accounts' details",
-    );
-    Ok(report.returned)
-}
-
 /// Credits what has come back of the payout `of`, or pays it by bank again.
 pub(super) async fn run(args: &Return, of: &str, global: &Global) -> anyhow::Result<()> {
+    let mut held = Vec::new();
+    let outcome = credit(args, of, &mut held, global).await;
+    let is_nothing = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(BankError::NoReturns | BankError::ReturnedBefore(_)))
+    };
+    match outcome {
+        _ if held.is_empty() => outcome,
+        Ok(()) => bail!("that is only what the report proves. {}", bank_report::steps(&held)),
+        Err(error) if is_nothing(&error) => {
+            bail!(
+                "nothing was sent: the report proves no new return. {}",
+                bank_report::steps(&held)
+            )
+        }
+        failed => failed,
+    }
+}
+
+async fn credit(
+    args: &Return,
+    of: &str,
+    held: &mut Vec<HeldBack>,
+    global: &Global,
+) -> anyhow::Result<()> {
     let Return { send, id, title, bank, .. } = args;
     if let Err(why) = check_new_name(id) {
         bail!("nothing was sent: the id {why}. Put any other words in --title");
@@ -163,11 +175,11 @@ pub(super) async fn run(args: &Return, of: &str, global: &Global) -> anyhow::Res
     if fund.payment(of).await?.is_none() {
         bank_payout::require_none_lost(&books, None, global).await?;
     }
-    let returns = args.find(&books, &records, of).await?;
+    let returns = args.find((&books, &records), of, held).await?;
     if bank.is_given() {
         let shared = if args.latest_holders { SharedIds::PayLatest } else { SharedIds::Refuse };
         let asked = Proposing { send, id, title, shared, is_dry: args.dry_run, list: None };
-        let instruction = bank.instruction(&books).await?;
+        let instruction = bank.instruction(&books, Some(returns.seal()), global).await?;
         return bank.propose(&books, (asked, Rows::Returns(&returns)), &instruction, global).await;
     }
     if !args.dry_run

@@ -150,7 +150,8 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
     }
     if bank.is_given() {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
-        let (instruction, listed) = (bank.instruction(&books).await?, file.read(&books)?);
+        let (instruction, listed) =
+            (bank.instruction(&books, None, global).await?, file.read(&books)?);
         let asked = Proposing {
             send: &send,
             id: &id,

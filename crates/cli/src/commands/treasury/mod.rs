@@ -13,6 +13,7 @@ mod bank_files;
 mod bank_lost;
 mod bank_payees;
 mod bank_payout;
+mod bank_report;
 mod bank_return;
 mod books;
 mod cash_out;

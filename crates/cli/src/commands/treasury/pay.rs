@@ -134,7 +134,7 @@ pub(super) async fn dividend(args: Dividend, global: &Global) -> anyhow::Result<
     };
     if bank.is_given() {
         let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
-        let (instruction, params) = (bank.instruction(&books).await?, &books.params);
+        let (instruction, params) = (bank.instruction(&books, None, global).await?, &books.params);
         let (amount, terms) = (parse_coins(&amount, params)?, terms(params, instruction.step()?)?);
         let rows = match Named::find(&books, record.as_deref()).await? {
             Some(named) => Rows::DatedDividend(amount, terms, named.date.revision),

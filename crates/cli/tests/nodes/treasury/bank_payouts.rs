@@ -147,7 +147,10 @@ impl Banked {
 
     fn report(&self, references: &[String]) {
         let rows = String::from_iter(references.iter().map(|it| {
-            format!("<TxInfAndSts><OrgnlEndToEndId>{it}</OrgnlEndToEndId><TxSts>RJCT</TxSts></TxInfAndSts>")
+            format!(
+                "<TxInfAndSts><OrgnlEndToEndId>{it}</OrgnlEndToEndId><TxSts>RJCT</TxSts>\
+                 <StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf></TxInfAndSts>"
+            )
         }));
         let text = format!(
             "<Document><CstmrPmtStsRpt><OrgnlPmtInfAndSts>{rows}</OrgnlPmtInfAndSts></CstmrPmtStsRpt></Document>"
@@ -206,6 +209,50 @@ fn a_report_that_repeats_a_credited_return_credits_the_others_once() {
     assert_eq!(it.coins(), [0, 10, 10]);
     let shown = it.office.run("ann", &format!("treasury show {}", it.treasury));
     assert_eq!(shown["bank_pots"], json!({ "d": "10000000" }));
+}
+
+#[test]
+fn an_unproved_entry_is_held_back_by_itself_and_the_next_step_is_checked_against_the_report() {
+    let it = Banked::new();
+    let entry = |at: usize, side: &str, mark: &str, code: &str| {
+        format!(
+            "<Ntry><Amt Ccy=\"EUR\">10</Amt><CdtDbtInd>{side}</CdtDbtInd>{mark}<Sts>BOOK</Sts><NtryDtls><TxDtls>\
+             <Refs><EndToEndId>{}</EndToEndId></Refs><RtrInf><Rsn><Cd>{code}</Cd></Rsn></RtrInf></TxDtls>\
+             </NtryDtls></Ntry>",
+            it.references[at]
+        )
+    };
+    let report = |entries: &[String]| {
+        let text = format!("<BkToCstmrStmt><Stmt>{}</Stmt></BkToCstmrStmt>", entries.concat());
+        it.office.write("report.xml", &format!("<Document>{text}</Document>"));
+    };
+    let reversal = |at| entry(at, "DBIT", "<RvslInd>true</RvslInd>", "AC04");
+    let back = |at, code| entry(at, "CRDT", "", code);
+    report(&[back(0, "AC04"), back(1, "MS03"), back(2, "AC04"), reversal(2)]);
+    let credit = it.credit("--report report.xml --id first");
+    it.office.refuses("ann", &credit, "2 of its entries are held back");
+    assert_eq!(it.coins(), [0, 0, 10]);
+    let by_hand =
+        |at: usize| it.credit(&format!("{} --rows 1 --total 10 --id r{at}", it.references[at]));
+    it.office.refuses("ann", &by_hand(2), "show that it has paid");
+    it.office.run("ann", &by_hand(1));
+    assert_eq!(it.coins(), [0, 10, 10]);
+    report(&[reversal(0).replace("<Sts>", "<BookgDt><Dt>2027-06-01</Dt></BookgDt><Sts>")]);
+    it.office.refuses("ann", &it.credit("--report report.xml --id later"), "may have it TWICE");
+}
+
+#[test]
+fn a_treasury_pays_in_one_currency_until_its_board_changes_that() {
+    let it = Banked::new();
+    let (treasury, bank) = (&it.treasury, BANK.replace("rows 2", "rows 3"));
+    let dividend = format!("treasury dividend {treasury} 30 --id e {bank} --dry-run");
+    let in_kronor = format!("{dividend} --currency SEK");
+    it.office.refuses("ann", &in_kronor, "worth one EUR, but this would pay SEK");
+    it.office.run("ann", &format!("treasury bank offer {treasury} --currency SEK"));
+    assert_eq!(it.office.run("ann", &dividend)["currency"], "SEK");
+    let again = it.credit(&format!("--rejected {} --id r {bank} --dry-run", it.file));
+    assert_eq!(it.office.run("ann", &again)["currency"], "EUR");
+    it.office.refuses("ann", &format!("{again} --currency SEK"), "came back in EUR");
 }
 
 #[test]

@@ -3,8 +3,7 @@
 //!
 //! Banks save such files with any line ends or none, without their last spaces, and several in one.
 
-use super::{BadReport, Report, Result, money};
-use crate::bank::Returned;
+use super::{BadReport, Event, Money, Notice, Report, Result};
 use crate::nacha::LINE_BYTES;
 
 type Line = [u8; LINE_BYTES];
@@ -27,8 +26,8 @@ fn field(line: &Line, first: usize, last: usize) -> &str {
     str::from_utf8(&line[first - 1..last]).unwrap_or_default().trim()
 }
 
-pub(super) fn read(text: &str, decimals: u8) -> Result<Report> {
-    let (mut report, mut entry) = (Report::default(), None::<Line>);
+pub(super) fn read(text: &str, decimals: u8, report: &mut Report) -> Result<()> {
+    let (mut batch, mut entry) = ([b' '; LINE_BYTES], None::<Line>);
     // The count of the present file's entries and addenda, and the sum of their cents.
     let mut sums = None::<(u64, u128)>;
     for (number, line) in (1..).zip(lines(text)) {
@@ -36,7 +35,7 @@ pub(super) fn read(text: &str, decimals: u8) -> Result<Report> {
         let figure = |first, last| field(&line, first, last).parse::<u64>().map_err(|_| damaged());
         match (line[0], entry.take(), &mut sums) {
             (b'1', None, None) => sums = Some((0, 0)),
-            (b'5' | b'8', None, Some(_)) => {}
+            (b'5' | b'8', None, Some(_)) => batch = line,
             (b'6', None, Some(_)) if matches!(field(&line, 3, 3), "2" | "7") => {
                 return Err(BadReport::Payments);
             }
@@ -46,7 +45,7 @@ pub(super) fn read(text: &str, decimals: u8) -> Result<Report> {
             }
             (b'7', Some(entry), Some((count, _))) if matches!(field(&line, 2, 3), "98" | "99") => {
                 *count += 1;
-                add(&entry, field(&line, 4, 6), decimals, &mut report)?;
+                report.add(notice([&batch, &entry, &line], decimals)?)?;
             }
             (b'9', None, None) if line == [b'9'; LINE_BYTES] => {}
             (b'9', None, Some(found)) => {
@@ -59,24 +58,30 @@ pub(super) fn read(text: &str, decimals: u8) -> Result<Report> {
             _ => return Err(damaged()),
         }
     }
-    sums.map_or(Ok(report), |_| Err(BadReport::Damaged("its last line is missing".into())))
+    sums.map_or(Ok(()), |_| Err(BadReport::Damaged("its last line is missing".into())))
 }
 
-/// Notes an `entry` that has come back with this `code`, such as R03.
-fn add(entry: &Line, code: &str, decimals: u8, report: &mut Report) -> Result<()> {
-    let reference = field(entry, 40, 54).to_owned();
-    match code.as_bytes() {
-        [b'C', ..] => report.changes.push(reference),
-        // A debit that comes back is no payout's.
-        _ if field(entry, 3, 3) == "6" => {}
-        // With these, two banks dispute an earlier return.
-        [b'R', b'6' | b'7', _] => return Err(BadReport::Unclear(reference)),
-        [b'R', b'0'..=b'9', b'0'..=b'9'] if field(entry, 3, 3) == "1" => {
-            let dollars = format!("{}.{}", field(entry, 30, 37), field(entry, 38, 39));
-            let amount = Some(money(&dollars, decimals)?);
-            report.add(Returned::Row { reference, amount }, code == "R24");
-        }
-        _ => return Err(BadReport::Unclear(reference)),
-    }
-    Ok(())
+fn notice([batch, entry, addenda]: [&Line; 3], decimals: u8) -> Result<Notice> {
+    let (code, kind) = (field(addenda, 4, 6), field(entry, 3, 3));
+    let event = match code.as_bytes() {
+        [b'C', ..] if field(addenda, 2, 3) == "98" => Event::Changed,
+        _ if kind != "1" => Event::Unclear,
+        // The cooperative's bank dishonours a return with these, and the payee's contests that with the next.
+        [b'R', b'6', _] | b"R70" => Event::Reversed,
+        [b'R', b'7', _] => Event::Unclear,
+        [b'R', b'0'..=b'9', b'0'..=b'9'] => Event::Returned,
+        _ => Event::Unclear,
+    };
+    let dollars = format!("{}.{}", field(entry, 30, 37), field(entry, 38, 39));
+    Ok(Notice {
+        id: field(entry, 40, 54).into(),
+        mentions: field(batch, 21, 40).into(),
+        // A payout has no debits.
+        is_traced: kind == "6",
+        event,
+        amounts: vec![Money::parse(&dollars, "USD", decimals)?],
+        codes: vec![code.into()],
+        words: field(addenda, 36, 79).into(),
+        ..Notice::default()
+    })
 }

@@ -3,31 +3,48 @@
 use quick_xml::Reader;
 use quick_xml::events::Event;
 
-use super::{BadReport, Result};
+use super::{BadReport, MAX_TEXT_BYTES, Money, Result};
 
 /// ISO 20022's deepest elements have a path of about a third of this.
 const MAX_PATH_BYTES: usize = 512;
+
+/// An element that has just ended.
+#[derive(Clone, Copy)]
+pub(super) struct Element<'a> {
+    /// Any text that it ends with.
+    pub(super) text: &'a str,
+    currency: &'a str,
+    decimals: u8,
+}
+
+impl Element<'_> {
+    pub(super) fn money(self) -> Result<Money> {
+        Money::parse(self.text, self.currency, self.decimals)
+    }
+
+    pub(super) fn count(self) -> Result<u64> {
+        self.text.parse().map_err(|_| damaged("a count is unreadable"))
+    }
+}
 
 fn damaged(what: &str) -> BadReport {
     BadReport::Damaged(what.into())
 }
 
-/// The name of the message that `text` holds.
-pub(super) fn kind_of(text: &str) -> Result<String> {
-    let (mut reader, mut is_within) = (Reader::from_str(text), false);
-    loop {
-        match reader.read_event().map_err(|_| BadReport::Unknown)? {
-            Event::Start(tag) if is_within => return Ok(tag.local_name().as_ref().to_owned()),
-            Event::Start(tag) => is_within = tag.local_name().as_ref() == "Document",
-            Event::Eof => return Err(BadReport::Unknown),
-            _ => {}
-        }
-    }
+fn clipped(text: &str) -> &str {
+    let text = text.trim();
+    &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
 }
 
-/// At the end of each element, shows `visit` its path, such as `/Document/A/B`, and any text that it ends with.
-pub(super) fn walk(text: &str, mut visit: impl FnMut(&str, &str) -> Result<()>) -> Result<()> {
-    let (mut reader, mut path, mut value) = (Reader::from_str(text), String::new(), String::new());
+/// Shows `visit` each element at its end, with a path such as `/Document/A/B`.
+pub(super) fn walk(
+    text: &str,
+    decimals: u8,
+    mut visit: impl FnMut(&str, Element<'_>) -> Result<()>,
+) -> Result<()> {
+    let (mut reader, [mut path, mut value, mut currency]) =
+        (Reader::from_str(text), [const { String::new() }; 3]);
+    let is_filler = |it: char| it.is_whitespace() || matches!(it, '\u{feff}' | '\x1a' | '\0');
     reader.config_mut().expand_empty_elements = true;
     loop {
         match reader.read_event().map_err(|_| damaged("it is no sound XML"))? {
@@ -37,6 +54,13 @@ pub(super) fn walk(text: &str, mut visit: impl FnMut(&str, &str) -> Result<()>) 
             Event::Start(tag) => {
                 path.extend(["/", tag.local_name().as_ref()]);
                 value.clear();
+                currency.clear();
+                let stated =
+                    tag.try_get_attribute("Ccy").map_err(|_| damaged("it is no sound XML"))?;
+                currency.extend(stated.as_ref().map(|it| &*it.value));
+            }
+            Event::Text(text) if path.is_empty() && !text.chars().all(is_filler) => {
+                return Err(BadReport::Unknown);
             }
             Event::Text(text) => value.push_str(&text),
             Event::CData(text) => value.push_str(&text),
@@ -44,7 +68,8 @@ pub(super) fn walk(text: &str, mut visit: impl FnMut(&str, &str) -> Result<()>) 
                 value.push(it.resolve_char_ref().ok().flatten().unwrap_or('?'))
             }
             Event::End(_) => {
-                visit(&path, value.trim())?;
+                let (text, currency) = (clipped(&value), clipped(&currency));
+                visit(&path, Element { text, currency, decimals })?;
                 value.clear();
                 path.truncate(path.rfind('/').unwrap_or(0));
             }

@@ -97,7 +97,13 @@ impl Office {
     }
 
     fn files(&self, id: &str) -> Vec<marrowgate_treasury::bank::WrittenFile> {
-        block_on(write_files(&self.chain, &self.records, id, &self.dir.path().join("out"))).unwrap()
+        block_on(write_files(
+            &self.chain,
+            &self.records,
+            (id, &BTreeMap::new()),
+            &self.dir.path().join("out"),
+        ))
+        .unwrap()
     }
 }
 
