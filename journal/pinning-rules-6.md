@@ -33,4 +33,4 @@ And no recorded order had failed for its basis's term or version, so one is now 
 - Whole homes of 0.6.0, and backups in a bucket.
 - A member's claim with a passkey, a secret election among candidates, and a call that moves several tokens or has both tokens and large memory.
 - Blocks heavy enough to leave the next one a debt of effort.
-- Moves to rules 6 of chains that began before 0.5.0. `upgrade/every_release_reaches_rules_6` runs those, but keeps no roots.
+- Moves to rules 6 of chains that began before 0.5.0. `upgrade/every_release_reaches_rules_7` runs those, but keeps no roots.

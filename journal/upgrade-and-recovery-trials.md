@@ -4,7 +4,7 @@ Do the upgrade notes and the runbook work for someone who wrote neither, nor the
 
 ## Upgrades
 
-[One case](../tests/regression/cases/upgrade/every_release_reaches_rules_6.py) takes a chain of each release to rules 6. It has four producers and a follower, a dividend to 7,902 members that runs through every step,
+[One case](../tests/regression/cases/upgrade/every_release_reaches_rules_7.py) takes a chain of each release to rules 6. It has four producers and a follower, a dividend to 7,902 members that runs through every step,
 a withdrawal behind it, a pending payment and a ballot. From 0.3.0 a vote waits, and from 0.4.0 there are invitations, a paid list, a cash-out and an exported run. Each node is killed eight times in its first starts, when its files change,
 and all are killed after each step and as each move is decided.
 

@@ -4,7 +4,8 @@
 //! saw, once the block's later deployments and new parameters are taken back. A call is not run again if that
 //! block also changed the contract's balance, its storage or one that it reads, or went on to cancel a
 //! call to it, or if the call had waited and so saw an earlier time of arrival. Nor is one that can
-//! see tokens or view other contracts, unless it came last in that block. One that holds too much is given up.
+//! view other contracts, unless it came last in that block. One that holds too much is given up. Tokens are
+//! taken as the call pinned them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,9 @@ use super::report::Findings;
 
 /// A call in one piece holds all that it writes, where nodes saved that a step at a time.
 const MAX_HELD_BYTES: u64 = 256 << 20;
+
+const OWN_PAYMENT: &str = ", by a fault of rules 6: it failed because its contract spent coins that it had \
+    paid to itself. No money moved";
 
 /// The live computations that can be run again, each with the state that it saw.
 #[derive(Debug, Default)]
@@ -98,9 +102,12 @@ impl Reruns {
         };
         self.compared += 1;
         let result = receipt.failure().map_or(Ok(&cut.output), Err).map_err(without_advice);
-        let same = (whole.result.as_ref().map_err(without_advice), &whole.events, whole.units)
-            == (result, &cut.events, cut.used);
-        found.require(same, Check::P6, format_args!("{} ends otherwise in one piece", receipt.id));
+        let same = whole.result.as_ref().map_err(without_advice) == result
+            && (&whole.events, whole.units) == (&cut.events, cut.used);
+        let is_overdrawn = matches!(result, Err(Failure { cause: Cause::Overdraft { .. }, .. }));
+        let why = if whole.counts_on_own_payment && is_overdrawn { OWN_PAYMENT } else { "" };
+        let what = format_args!("{} ends otherwise in one piece{why}", receipt.id);
+        found.require(same, Check::P6, what);
         Ok(())
     }
 }

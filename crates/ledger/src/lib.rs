@@ -61,6 +61,7 @@ pub use rules::costs;
 pub use rules::costs::NONCE_WORD_UNITS;
 pub use runtime::collections;
 pub use runtime::events::EventLog;
+pub use runtime::host::IMPORTS as HOST_FUNCTIONS;
 pub use runtime::modules::BadModule;
 pub use runtime::nest::Payments;
 pub use world::changes::{PROPOSAL_MS, Proposal, READY_MS};

@@ -1,7 +1,7 @@
 //! The life of a call: parked, started, frozen, stepped, and ended by landing, failure or cancel.
 //!
 //! Until it lands, a call changes no balance and no storage. While it is live its contract is
-//! locked, so the balance that it pinned can only have grown, and the landing cannot overdraw.
+//! locked, so the balance that it pinned can only have grown. Its landing is [checked](super::cover) all the same.
 
 use marrowgate_types::{Address, Amount, Fuel, Hash, Nonce, TxId};
 
@@ -271,6 +271,9 @@ impl Block {
         }
         if upgrade.is_some() && self.has_outlived_its_term(call)? {
             let cause = Cause::CannotUpgrade(BadUpgrade::AuthorityChanged);
+            return self.fail(call, entry, progress, effects, cause.into());
+        }
+        if let Some(cause) = self.world.uncovered(call, &effects, &staged.payments)? {
             return self.fail(call, entry, progress, effects, cause.into());
         }
         self.write_storage(call.contract, |storage| stores.land(storage))?;

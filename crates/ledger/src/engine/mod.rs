@@ -10,6 +10,7 @@ pub(crate) mod callees;
 pub(crate) mod calls;
 mod cancels;
 mod changes;
+mod cover;
 mod guard;
 pub(crate) mod keys;
 pub(crate) mod ledger;

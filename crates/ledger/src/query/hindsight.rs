@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use marrowgate_types::{Action, Address, Params, Rules};
 
-use crate::runtime::host::{imports_any, uses_tokens};
+use crate::runtime::host::imports_any;
 use crate::world::contracts::Code;
 use crate::{Result, State};
 
@@ -33,7 +33,7 @@ impl State {
             .and_then(|it| it.0))
     }
 
-    /// Whether the call of an action can read a token, or view another contract.
+    /// Whether the call of an action can view another contract.
     pub fn looks_abroad(&self, action: &Action) -> Result<bool> {
         let (mut world, ledger) = (self.world(), self.ledger());
         let code = match (action.code(), action.call()) {
@@ -42,9 +42,7 @@ impl State {
             (None, None) => return Ok(false),
         };
         let module = ledger.modules().of(&code, world.rulebook)?;
-        let may_view =
-            world.rulebook.calls.views_may_go_long && imports_any(&module, |it| it == "view");
-        Ok(may_view || uses_tokens(&module))
+        Ok(world.rulebook.calls.views_may_go_long && imports_any(&module, |it| it == "view"))
     }
 
     /// Whether a call to the contract runs other code in `other`, under each state's own rules.

@@ -13,7 +13,7 @@ use crate::query::forecast::Forecast;
 use crate::query::pace::Work;
 use crate::rules::memory::MIB;
 use crate::runtime::effort::{Effort, FUEL_PER_FAR_LOAD};
-use crate::runtime::execution::{Ending, Execution};
+use crate::runtime::execution::{Ending, Execution, pinned_tokens};
 use crate::runtime::host::{Effects, Host, Role};
 use crate::runtime::modules::HeldCode;
 use crate::runtime::nest::{Nest, Nested};
@@ -21,6 +21,7 @@ use crate::world::World;
 use crate::world::contracts::Code;
 use crate::world::prepaid::{least_fuel, plain_fee};
 use crate::world::request::Request;
+use crate::world::tokens::TokenTable;
 use crate::{Cause, Event, Failure, Fault, Result, State};
 
 /// A block counts a key once, and reaches about so many.
@@ -61,6 +62,9 @@ pub struct Simulation {
     pub credits: u64,
     /// The sum of those in coins.
     pub paid: Amount,
+    /// Whether it went on past its first run with coins that its contract had paid to itself, as only rules 6
+    /// allow. A frozen call cannot spend those, so it may fail where its rerun in one piece does not.
+    pub counts_on_own_payment: bool,
 }
 
 /// What a run has so far asked of its node, beside its units.
@@ -84,6 +88,7 @@ struct DryRun {
     more_events: u64,
     prints: Vec<String>,
     profile: Vec<(String, Fuel)>,
+    counts_on_own_payment: bool,
 }
 
 impl DryRun {
@@ -99,6 +104,7 @@ impl DryRun {
             more_events,
             prints,
             profile,
+            counts_on_own_payment: false,
         }
     }
 }
@@ -112,6 +118,13 @@ enum Purpose {
     Profile,
     /// It has just the memory that it had in its block.
     Rerun,
+}
+
+impl Purpose {
+    /// Whether it says what blocks would make of a call.
+    fn is_forecast(self) -> bool {
+        matches!(self, Self::Simulation | Self::Profile)
+    }
 }
 
 /// Its error is a fault, or the refusal of a burden.
@@ -207,12 +220,17 @@ impl State {
         action: &Action,
         most_bytes: u64,
     ) -> Result<Option<Simulation>> {
-        if action.call().is_none() {
-            return Ok(None);
+        let Some(call) = action.call() else { return Ok(None) };
+        // This state's tokens have what a long call's first run has staged, and what came later in its block.
+        let mut world = self.world();
+        if let Some(live) = world.schedule.rows.get(call.contract.0)?
+            && let Some(pinned) = pinned_tokens(&live.frozen)?
+        {
+            world.tokens = TokenTable::new(pinned)?;
         }
         let hold = |Burden { bytes, .. }| if bytes > most_bytes { Err(None) } else { Ok(()) };
         match self.simulate_on::<Option<Fault>>(
-            self.world(),
+            world,
             (sender, nonce),
             action,
             Purpose::Rerun,
@@ -281,6 +299,7 @@ impl State {
             more_events,
             prints,
             profile,
+            counts_on_own_payment,
         } = match action.code().map(|code| self.ledger().check_module(code)) {
             Some(Err(_)) => DryRun::unrun(Err(Cause::BadModule.into()), Units::ZERO),
             Some(Ok(())) if method.is_empty() => DryRun::unrun(Ok(()), Units::ZERO),
@@ -320,6 +339,7 @@ impl State {
             blocks_unextended,
             credits: effects.transfers,
             paid: effects.paid,
+            counts_on_own_payment,
         })
     }
 
@@ -350,6 +370,10 @@ impl State {
         hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<DryRun, E> {
         let (mut least_units, modules) = (Units::ZERO, self.ledger().modules());
+        // A block takes them from the sender first. A simulation runs even if the sender lacks them.
+        if let Some(tokens) = request.tokens.filter(|_| purpose.is_forecast()) {
+            world.tokens.try_debit(request.caller, tokens)?;
+        }
         let started = Execution::start(&mut world, request, |code, rulebook| {
             least_units = least_fuel(code, tip, max_units).to_units();
             modules.of(code, rulebook)
@@ -376,10 +400,20 @@ impl State {
             }
             left = Fuel::ZERO;
         }
-        let (ending, fuel, blocks, work) = match ended {
+        let available = execution.host.context.balance;
+        let counts_on_own_payment = ended.is_none() && execution.host.funds > available;
+        let is_as_if_frozen = counts_on_own_payment && purpose.is_forecast();
+        if is_as_if_frozen {
+            execution.host.funds = available;
+        }
+        let (mut ending, fuel, blocks, work) = match ended {
             Some(ended) => ended,
             None => run_alone(&world, &mut execution, left, max_units, hold)?,
         };
+        let amount = execution.host.effects.paid;
+        if is_as_if_frozen && ending.is_ok() && amount > available {
+            ending = Err(Cause::Overdraft { amount, available }.into());
+        }
         let (memory_bytes, profile) = (execution.memory_bytes(), execution.profile());
         let Host { mut effects, prints, more_events, staged, .. } = execution.host;
         for payments in staged.payments.iter().filter(|it| it.payer == request.contract) {
@@ -397,6 +431,7 @@ impl State {
             more_events,
             prints,
             profile,
+            counts_on_own_payment,
         })
     }
 }

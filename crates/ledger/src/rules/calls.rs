@@ -37,6 +37,9 @@ pub(crate) struct CallRules {
     /// Whether a call that has only viewed other contracts may still become long. It goes by the rules that
     /// it has pinned.
     pub(crate) views_may_go_long: bool,
+    /// Whether a contract may spend what it has paid to itself once it has viewed another. A frozen call
+    /// does not keep that.
+    pub(crate) views_refresh_funds: bool,
     /// Whether cheap new calls keep their effort: the lines get less at scale, and a dear call leaves
     /// room for the far cheaper ones behind it.
     pub(crate) shields_cheap_calls: bool,
@@ -59,7 +62,7 @@ pub(super) const SIXTH: CallRules = CallRules {
     ..FIFTH
 };
 pub(super) const SEVENTH: CallRules =
-    CallRules { repays_lines: true, favours_stakes: true, ..SIXTH };
+    CallRules { views_refresh_funds: false, repays_lines: true, favours_stakes: true, ..SIXTH };
 
 impl CallRules {
     const fn all(holds: bool) -> Self {
@@ -75,6 +78,7 @@ impl CallRules {
             names_cancels: holds,
             upgrades_lock_callees: true,
             views_may_go_long: false,
+            views_refresh_funds: true,
             shields_cheap_calls: false,
             extends_all_long_work: false,
             repays_lines: false,

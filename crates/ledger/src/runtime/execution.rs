@@ -96,6 +96,11 @@ pub(crate) fn frozen_effects(frozen: &Tree) -> Result<Effects> {
     Ok(thaw_effects(frozen)?.0)
 }
 
+/// All tokens as they were at a frozen call's start, if it can read them.
+pub(crate) fn pinned_tokens(frozen: &Tree) -> Result<Option<Tree>> {
+    Ok(thaw_effects(frozen)?.1.map(|it| it.all))
+}
+
 fn thaw_effects(frozen: &Tree) -> Result<(Effects, Option<Pinned>)> {
     let (pinned, purses) = frozen.get(TOKENS)?.map(|it| Pinned::thaw(&it)).transpose()?.unzip();
     let mut effects: Effects = decode(&entry(frozen, EFFECTS)?.bytes)?;

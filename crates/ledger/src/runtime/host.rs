@@ -146,7 +146,8 @@ pub(crate) struct Host {
 /// Lists each import once, for both the loader and the dispatch.
 macro_rules! imports {
     ($($name:ident($params:literal) -> $returns:literal,)*) => {
-        pub(crate) const IMPORTS: [Import; [$($params),*].len()] = [$(Import {
+        /// Every function that a contract can import. Earlier rules have only the first of them.
+        pub const IMPORTS: [Import; [$($params),*].len()] = [$(Import {
             module: "marrowgate",
             name: stringify!($name),
             params: $params,
@@ -567,7 +568,8 @@ impl Host {
     }
 
     fn check_funds(&self, amount: Amount) -> Answer<()> {
-        let available = self.funds - self.effects.paid;
+        // A thawed call of rules 6 may have paid more than it began with.
+        let available = self.funds.saturating_sub(self.effects.paid);
         if amount > available { Err(Cause::Overdraft { amount, available }.into()) } else { Ok(()) }
     }
 

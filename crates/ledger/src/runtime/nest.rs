@@ -70,6 +70,20 @@ impl Payments {
     pub fn total(&self) -> Amount {
         self.credits.iter().map(|&(_, amount)| amount).sum()
     }
+
+    /// What a contract that had `balance` has after these payments.
+    pub(crate) fn balance_after(staged: &[Self], contract: Address, mut balance: Amount) -> Amount {
+        for payments in staged {
+            if payments.payer == contract {
+                balance -= payments.total();
+            }
+            if let Ok(at) = payments.credits.binary_search_by_key(&contract, |&(to, _)| to) {
+                // Only a simulation can attach money that nobody has.
+                balance = Amount(balance.0.saturating_add(payments.credits[at].1.0));
+            }
+        }
+        balance
+    }
 }
 
 /// What a tree of calls has done so far, beside the outermost contract's writes and events.
@@ -162,12 +176,8 @@ impl<'a> Nest<'a> {
         let nested = self.run(execution, Offer { fuel, cap: None }, for_size)?;
         execution.host.may_call = false;
         if matches!(nested, Nested::Long) {
-            // These are its own, which were staged for its views to see. Only its effects are frozen.
-            for payments in self.staged.payments.drain(..) {
-                execution.host.funds += payments.total();
-                execution.host.effects.paid += payments.total();
-                let credits = &mut execution.host.effects.credits;
-                payments.credits.into_iter().for_each(|(to, amount)| credits.add(to, amount));
+            if self.unstage_payments(&mut execution.host).is_none() {
+                return Ok(Nested::Ended(Err(Cause::AmountOverflow.into()), execution.fuel_used()));
             }
         } else if !self.staged.payments.is_empty() {
             self.stage_payments(&mut execution.host);
@@ -323,7 +333,9 @@ impl<'a> Nest<'a> {
         } else {
             self.stage(callee.host, caller, payments)?;
         }
-        caller.funds = self.balance(caller.context.contract)?;
+        if !is_view || self.world.rulebook.calls.views_refresh_funds {
+            caller.funds = self.balance(caller.context.contract)?;
+        }
         caller.exchange = Some(Exchange::Answered { output, fuel });
         Ok(ended)
     }
@@ -403,21 +415,30 @@ impl<'a> Nest<'a> {
         }
     }
 
+    /// Gives a long call back its own payments, which were staged for its views to see, since only its
+    /// effects are frozen. Under rules 6 it can have paid the same coins many times, and beyond 128 bits.
+    fn unstage_payments(&mut self, host: &mut Host) -> Option<()> {
+        for payments in self.staged.payments.drain(..) {
+            host.funds = host.funds.checked_add(payments.total())?;
+            host.effects.paid += payments.total();
+            payments
+                .credits
+                .into_iter()
+                .for_each(|(to, amount)| host.effects.credits.add(to, amount));
+        }
+        debug_assert!(
+            host.funds == host.context.balance || self.world.rulebook.calls.views_refresh_funds,
+            "a frozen call keeps only the balance of its start"
+        );
+        Some(())
+    }
+
     /// What a contract has after the staged payments.
     fn balance(&mut self, contract: Address) -> Result<Amount> {
         let attached =
             if contract == self.request.contract { self.request.value } else { Amount::ZERO };
-        let mut balance = self.world.accounts.balance(contract)? + attached;
-        for payments in &self.staged.payments {
-            if payments.payer == contract {
-                balance -= payments.total();
-            }
-            if let Ok(at) = payments.credits.binary_search_by_key(&contract, |&(to, _)| to) {
-                // Only a simulation can attach money that nobody has.
-                balance = Amount(balance.0.saturating_add(payments.credits[at].1.0));
-            }
-        }
-        Ok(balance)
+        let balance = self.world.accounts.balance(contract)? + attached;
+        Ok(Payments::balance_after(&self.staged.payments, contract, balance))
     }
 }
 

@@ -53,7 +53,7 @@ impl Purse {
 
 /// What a call knows of tokens beside its purses.
 pub(crate) struct Pinned {
-    all: Tree,
+    pub(crate) all: Tree,
     /// What its sender has attached, and whether it has accepted that.
     attached: Option<(Tokens, bool)>,
     /// The token that it last listed, and how far.

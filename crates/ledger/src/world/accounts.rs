@@ -131,6 +131,13 @@ impl Accounts {
         credits.iter().try_for_each(|&(address, amount)| self.credit(address, amount))
     }
 
+    /// The balance, if it does not cover `amount`. It folds what a debit would.
+    pub(crate) fn lacking(&mut self, address: Address, amount: Amount) -> Result<Option<Amount>> {
+        let base = self.row(address)?.base;
+        let balance = if base < amount { self.balance(address)? } else { base };
+        Ok((balance < amount).then_some(balance))
+    }
+
     /// Takes `amount` if the balance covers it. Otherwise takes nothing, and gives the balance.
     pub(crate) fn try_debit(&mut self, address: Address, amount: Amount) -> Result<Option<Amount>> {
         if amount == Amount::ZERO {

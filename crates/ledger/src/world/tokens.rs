@@ -119,10 +119,8 @@ impl TokenTable {
     /// Why an account cannot send these tokens, if it cannot. Asking makes no row.
     pub(crate) fn lacking(&mut self, from: Address, tokens: Tokens) -> Result<Option<Cause>> {
         let Tokens { token, amount: needed } = tokens;
-        let accounts = &mut self.get(token)?.accounts;
-        let base = accounts.row(from)?.base;
-        let available = if base < needed { accounts.balance(from)? } else { base };
-        Ok((available < needed).then_some(Cause::LacksTokens { token, needed, available }))
+        let lacking = self.get(token)?.accounts.lacking(from, needed)?;
+        Ok(lacking.map(|available| Cause::LacksTokens { token, needed, available }))
     }
 
     /// Takes the tokens if the balance covers them. Otherwise takes nothing, and says why.

@@ -3,6 +3,7 @@
 mod blocked;
 mod model;
 mod order;
+mod own_payment;
 mod present;
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};

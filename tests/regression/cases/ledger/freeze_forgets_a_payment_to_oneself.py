@@ -13,38 +13,19 @@ to itself. `Execution::freeze` does not save `funds`, and `Execution::thaw` take
 it. A simulation never thaws.
 """
 
-from harness.addresses import decode
-from harness.case import CONTROL, say, verdict
-from harness.contracts import text
-from harness.modules import module
+from harness.case import say, verdict
 from harness.net import Net
-from harness.signing import COIN, Account, call, le
+from harness.own_payment import LONG, PAY_ALL, deploy_payer, settle, simulated_failure
+from harness.signing import COIN, Account
 
 net = Net()
 sender = Account(net, 20 * COIN)
-oracle = sender.deploy(module('(memory (export "memory") 1) (func (export "price"))'))
-to_itself = "" if CONTROL else "(call $transfer (i32.const 32) (i32.const 112))"
-payer = sender.deploy(
-    module(f"""(memory (export "memory") 1)
-  (data (i32.const 200) {text(decode(oracle) + b"price")})
-  (func (export "settle") (local $left i32)
-    (call $context (i32.const 0))
-    (drop (call $input (i32.const 300) (i32.const 4)))
-    {to_itself}
-    (drop (call $view (i32.const 200) (i32.const 232) (i32.const 5)
-                      (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 0)))
-    (local.set $left (i32.load (i32.const 300)))
-    (loop $work (br_if $work (local.tee $left (i32.sub (local.get $left) (i32.const 1)))))
-    (call $transfer (i32.const 0) (i32.const 112)))""")
-)
-short = sender.do(call(payer, "settle", le(10, 4), units=50_000, value=COIN))
+payer = deploy_payer(sender, after=PAY_ALL)
+short = sender.do(settle(payer, 10))
 say("with a short loop the call has", short["status"])
 
-rounds = le(1_000_000, 4)
-simulated = net.json("contract", "simulate", payer, "settle", "--input", rounds.hex(), "--value", 1)[
-    "failure"
-]
-long = sender.do(call(payer, "settle", rounds, units=50_000, value=COIN), 20)
+simulated = simulated_failure(net, payer)
+long = sender.do(settle(payer, LONG), 20)
 say("with a long one the simulation's failure is", simulated, "and the call's", long.get("failure"))
 verdict(
     not long.get("final") or (simulated is None) != (long["status"] == "succeeded"),

@@ -16,38 +16,21 @@ now exceeds the balance. `Block::end` (engine/calls.rs) debits all of `paid` bef
 `Accounts::debit` gives `Fault::Corrupt("balance")`.
 """
 
-from harness.addresses import decode
-from harness.case import CONTROL, say, until, verdict
-from harness.contracts import text
-from harness.modules import module
+from harness.case import say, until, verdict
 from harness.net import Net
-from harness.signing import COIN, Account, call, le
+from harness.own_payment import LONG, PAY_ALL, deploy_payer, settle, simulated_failure
+from harness.signing import COIN, Account
 
 net = Net(4)
 stranger = Account(net, 20 * COIN)
-oracle = stranger.deploy(module('(memory (export "memory") 1) (func (export "price"))'))
-to_itself = "" if CONTROL else "(call $transfer (i32.const 32) (i32.const 112))"
-payer = stranger.deploy(
-    module(f"""(memory (export "memory") 1)
-  (data (i32.const 200) {text(decode(oracle) + b"price")})
-  (func (export "settle") (local $left i32)
-    (call $context (i32.const 0))
-    (drop (call $input (i32.const 300) (i32.const 4)))
-    {to_itself}
-    (drop (call $view (i32.const 200) (i32.const 232) (i32.const 5)
-                      (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 0)))
-    (call $transfer (i32.const 0) (i32.const 112))
-    (local.set $left (i32.load (i32.const 300)))
-    (loop $work (br_if $work (local.tee $left (i32.sub (local.get $left) (i32.const 1))))))""")
-)
-short = stranger.do(call(payer, "settle", le(10, 4), units=50_000, value=COIN))
+payer = deploy_payer(stranger, PAY_ALL)
+short = stranger.do(settle(payer, 10))
 say("with a short loop the call has", short["status"])
 
-words = ("contract", "simulate", payer, "settle", "--input", le(1_000_000, 4).hex(), "--value", 1)
-say("the simulation of a long one gives the failure", net.json(*words)["failure"])
+say("the simulation of a long one gives the failure", simulated_failure(net, payer))
 
 height = net.height()
-id = stranger.send(call(payer, "settle", le(1_000_000, 4), units=50_000, value=COIN))[0]
+id = stranger.send(settle(payer, LONG))[0]
 long = net.ended(id, 20)
 say("with a long one:", long.get("status"), "and the nodes are", net.states())
 stopped = [i for i in range(net.count) if not net.alive(i)]

@@ -148,7 +148,7 @@ if RELEASE == 1:
     net.json(*ballot(club, "close", "agm"))
 dividend = ("treasury", "dividend", club, 80, "--id", "year")
 pipes = ("treasury", "withdraw", club, plumber, 7, "--id", "pipes")
-load = Load(net, 10) if RELEASE == 5 else None
+load = Load(net, 10) if RELEASE >= 5 else None
 calls = [net.begin("running", *dividend), net.begin("waiting", *pipes)]
 if RELEASE > 2:
     calls += [net.begin("running", *ballot(club, "tally", "first")), net.begin("waiting", *vote, key=big)]
@@ -164,7 +164,7 @@ say(
 
 # The upgrade.
 net.binary = BINARY
-if RELEASE == 5:
+if RELEASE >= 5:
     for i in NODES:
         net.kill(i)
         cut_first_starts(i)
@@ -181,7 +181,7 @@ kill_and_start()
 assert net.reach(net.height() + 2)
 load = load or Load(net, 10)
 say("after the upgrade the open calls are", [net.status(it) for it in calls])
-for rules in range(net.chain()["rules"] + 1, 7):
+for rules in range(net.chain()["rules"] + 1, 8):
     move(rules)
 load.end()
 
@@ -229,4 +229,4 @@ wrong["the old backup does not finish the dividend"] = not (
     net.ended(calls[1], 300)["status"] == "succeeded" and dividend_is_exact()
 )
 faults = [it for it in wrong if wrong[it]]
-verdict(faults, "; ".join(faults), "the chain is on rules 6, and all its business kept its meaning")
+verdict(faults, "; ".join(faults), "the chain is on rules 7, and all its business kept its meaning")

@@ -1,23 +1,29 @@
-"""A chain of 0.5.0 takes this release while it runs, and moves to rules 6 in the middle of a dividend.
+"""A chain takes this release while it runs, and moves to the next rules in the middle of a dividend.
 
-Four producers and a follower of 0.5.0 carry transfers and pay a dividend. Each producer in turn is stopped or
-killed, and started on the binary under test. During a second dividend, with a withdrawal waiting behind it,
-they approve rules 6. The follower stops there, and goes on once it has the binary too. Every member and every
-payee must then have exactly their due, and every old block must be what it was. --control makes no move.
+The argument numbers its release. Four producers and a follower carry transfers and pay a dividend. Each
+producer in turn is stopped or killed, and started on the binary under test. During a second dividend, with a
+withdrawal waiting behind it, they approve the next rules. The follower stops there, and goes on once it has
+the binary too. Every member and every payee must then have exactly their due, and every old block must be
+what it was. --control makes no move.
 """
 
+import os
+import sys
 import threading
 from itertools import count
+from pathlib import Path
 
 from harness.addresses import crowd, sheet, someone
-from harness.case import BINARY, CONTROL, fifth_release, say, until, verdict, wait_for
+from harness.case import BINARY, CONTROL, say, until, verdict, wait_for
 from harness.changing import Changing
 from harness.loopback import http
 from harness.signing import COIN, Account, Signed, submit, transfer
 
 FOLLOWER, DIVIDENDS = 4, {"q1": 333, "q2": 577}
+RULES = int(sys.argv[1])
+old = Path(os.environ[f"MARROWGATE_FORMAT_{RULES}"])
 SMALL_BLOCKS = ["block_units=500", "max_live=10"]
-net = Changing(4, 1, "300ms", binary=fifth_release(), sets=SMALL_BLOCKS, settings=["chain.archive=true"])
+net = Changing(4, 1, "300ms", binary=old, sets=SMALL_BLOCKS, settings=["chain.archive=true"])
 members = [(id, address, 1 + at * 37 % 101) for at, (id, address, _) in enumerate(crowd(8_000))]
 treasury, shop, roofer = net.treasury(sheet(members))["treasury"], net.payee("shop"), someone("roofer")
 sender, accepted, over = Account(net, 10_000 * COIN), list[Signed](), threading.Event()
@@ -59,13 +65,14 @@ calls = [net.ended(first, 300)["id"], begin_dividend("q2")]
 calls.append(net.begin("waiting", "treasury", "withdraw", treasury, roofer, 7, "--id", "roof"))
 wrong = {}
 if not CONTROL:
-    assert net.chain()["rules"] == 5 and net.change("--rules", 6) and net.chain()["rules"] == 6
+    assert net.chain()["rules"] == RULES and net.change("--rules", RULES + 1)
+    assert net.chain()["rules"] == RULES + 1
     assert net.reach(net.height() + 2) and [net.status(it) for it in calls[1:]] == ["running", "waiting"]
-    wait_for(lambda: not net.alive(FOLLOWER), 120, "the end of the follower of 0.5.0")
-    say("the chain has rules 6, and the old follower says", net.log(FOLLOWER))
+    wait_for(lambda: not net.alive(FOLLOWER), 120, "the end of the old follower")
+    say("the chain has moved, and the old follower says", net.log(FOLLOWER))
     wrong["the old follower did not name the rules that it lacks"] = net.state(
         FOLLOWER
-    ) != "exit 78" or "rules 6" not in net.whole_log(FOLLOWER)
+    ) != "exit 78" or f"rules {RULES + 1}" not in net.whole_log(FOLLOWER)
     net.start(FOLLOWER)
 wrong["a call failed"] = any(net.ended(it, 300)["status"] != "succeeded" for it in calls)
 over.set()
