@@ -85,7 +85,7 @@ plant low-final-quorum P1Agreement types/src/committee.rs 's|2 \* producers / 3 
 
 # The rules of recovery, which only the stories reach.
 first=5000000 count=4000
-plant trusted-without-mark Served store/src/trust.rs 's/if !record.is_behind() && votes.marks.is_kept/if false \&\& votes.marks.is_kept/'
+plant trusted-without-mark Served store/src/trust.rs 's/if !record.is_behind() && votes.marks.is_expected/if false \&\& votes.marks.is_expected/'
 plant vote-without-card Served store/src/trust/card.rs 's/let record = if has_card {/let record = if true {/'
 plant card-of-a-snapshot Served store/src/trust/card.rs 's/match drawn.marks == marks.digest() {/match true {/'
 plant blank-cards-count Lossless replica/src/restart/card.rs 's/lock: is_sound.then(/lock: (is_sound || true).then(/'
@@ -94,6 +94,13 @@ plant discarded-blocks-stay Stray replica/src/restart/join.rs 's/fits.then_some(
 plant unheard-followers Progress replica/src/replica/stall.rs 's/Past::Single => self.has_old_disk() ||.*/Past::Single => false,/'
 plant doubted-handovers Stuck replica/src/replica/succession.rs 's/_ if self.past == Past::Single => return true/_ if self.past == Past::Single => return false/'
 plant cards-of-a-minority Runbook replica/src/restart/assemble.rs 's/if found < needed {/if found < 1 {/'
+first=6000000
+plant discarded-unasked Lossless replica/src/restart/join.rs 's/if sets_aside && !config/if false \&\& !config/'
+plant dropped-change Lossless replica/src/restart/assemble.rs 's/if dropped.is_some() && /if false \&\& /'
+direct unlogged-certificates commits_each_block_as_it_runs_it replica/src/chain/execute.rs \
+    's/self.tree.allows_vouching() && is_of_epoch/false \&\& is_of_epoch/'
+direct window-without-certificates commits_a_window_at_a_time replica/src/chain/commit.rs 's/.or(self.execution.window_end)//'
+direct base-out-of-reach far_beyond_any_that_has_run replica/src/sync/fetch.rs 's/has_failed && /false \&\& /'
 direct ignored-bucket waits_if_its_backup_is_ahead store/src/trust.rs 's/(start.is_behind_backup, Sign/(false, Sign/'
 direct no-opening-quorum a_lossless_restart_makes_no_block consensus/src/machine/recovering.rs \
     's/(joined < needed).then_some/(joined < needed - 1).then_some/'

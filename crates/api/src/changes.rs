@@ -44,6 +44,11 @@ pub struct ChainInfo {
 }
 
 impl ChainInfo {
+    /// What a proposal must give as its `epoch`.
+    pub fn stamp(&self) -> u64 {
+        marrowgate_types::epoch_stamp(self.epoch, self.rules, self.timeline)
+    }
+
     /// The highest unit price that is in force, decided or proposed. A transaction pays the price of the
     /// block that holds it, and any of these may have taken effect by then.
     pub fn highest_unit_price(&self) -> Amount {

@@ -53,7 +53,8 @@ impl Operators {
             ensure!(failure.is_none(), "a step of a change failed: {failure:?}");
             Ok(())
         };
-        let ChainInfo { epoch, producers, final_quorum, .. } = client.chain().await?;
+        let chain = client.chain().await?;
+        let (epoch, ChainInfo { producers, final_quorum, .. }) = (chain.stamp(), chain);
         let has_seat = |it: &&Signer| producers.iter().any(|seat| seat.key == it.address());
         let mut quorum = self.0.iter().filter(has_seat).take(final_quorum);
         let (proposal, newcomer) = (change.id(run.genesis.chain(), epoch), change.newcomer());

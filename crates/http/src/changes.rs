@@ -37,13 +37,14 @@ fn chain_info(state: &State) -> Reply<ChainInfo> {
         let restart = begun.filter(|it| it.committee.is_restart()).map(|it| it.committee.hash());
         let handover = restart.map(|_| state.handover(epoch)).transpose()?.flatten();
         let begins = handover.as_ref().and_then(Handover::restart);
+        let ended = state.epochs().all()[epoch as usize - 1].stamp();
         changes.extend(state.decision(epoch)?.map(|decision| DecidedChange {
-            proposal: restart.unwrap_or_else(|| decision.change.id(committee.chain(), epoch - 1)),
+            proposal: restart.unwrap_or_else(|| decision.change.id(committee.chain(), ended)),
             epoch,
             change: decision.change,
             first_height: begun.map(|it| it.first_height),
             timeline: begins.map(Restart::timeline),
-            declares_loss: begins.is_some_and(|it| it.sound.is_empty()),
+            declares_loss: begins.is_some_and(Restart::declares_loss),
         }));
     }
     let seats = committee.ids().zip(committee.names()).zip(committee.keys());

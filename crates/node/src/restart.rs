@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use marrowgate_disk::{Disk, if_found, sync_name};
+use marrowgate_net::Transport;
 use marrowgate_replica::restart::{self, Join, RestartError};
 pub use marrowgate_replica::restart::{Assembled, Card, Choices, SealedFile, assemble};
 use marrowgate_replica::{Config, Hindrance, LAST_RESORT, PIN_FILE, View, follower_wait_ms};
-use marrowgate_types::{Height, Lineage, Timeline};
+use marrowgate_types::{Address, Height, Lineage, Timeline};
 use tokio::sync::watch;
 
 use crate::backup::{check_user, continuous, guard_index, restore_locked};
@@ -43,6 +44,12 @@ pub enum CannotRestart {
          copy, as `timeline` in its home"
     )]
     NoFile,
+    #[error(
+        "this producer has turned away the node with key {0}, which may hold later blocks, so --trust-disk has \
+         changed nothing. If that is a follower of this chain, list it with `marrowgate peers admit`, and start \
+         again. To go on without it, use `marrowgate chain restart card`, `assemble --may-lose-blocks` and `join`"
+    )]
+    TurnedAway(Address),
     #[error(
         "--trust-disk is only for a chain's lone producer, and {0}. If no blocks are made, {LAST_RESORT}"
     )]
@@ -214,7 +221,11 @@ pub fn join(
 }
 
 /// Ends once a producer that cannot vote has given its followers the time to dial, and none is ahead of it.
-pub(crate) async fn listen_to_followers(views: watch::Receiver<Arc<View>>) {
+/// It fails if one has dialled in vain, since nothing shows what that holds.
+pub(crate) async fn listen_to_followers(
+    views: watch::Receiver<Arc<View>>,
+    transport: Arc<Transport>,
+) -> Result<(), CannotRestart> {
     let least = Duration::from_millis(follower_wait_ms(&views.borrow().epoch().params));
     let (mut since, mut has_said) = (Instant::now(), false);
     while since.elapsed() < least {
@@ -236,6 +247,7 @@ pub(crate) async fn listen_to_followers(views: watch::Receiver<Arc<View>>) {
             }
         }
     }
+    transport.turned_away().map_or(Ok(()), |key| Err(CannotRestart::TurnedAway(key)))
 }
 
 /// Does all three steps for a lone producer, unless its disk is sound. The caller holds the lock.
@@ -300,5 +312,8 @@ pub(crate) fn restart_alone(
         restart.base.hash,
         restart.next.hash(),
     );
+    if let Some(change) = restart.dropped {
+        tracing::warn!(?change, "the restart has dropped a decided change: propose it again");
+    }
     Ok(false)
 }

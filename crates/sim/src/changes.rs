@@ -67,7 +67,7 @@ impl Cluster {
         let epoch = self.final_state().epoch().clone();
         let sign = |id: ProducerId| {
             let key = &self.nodes[id.index()].config.key;
-            let step = ChangeStep::Propose { epoch: epoch.number, change: change.clone() };
+            let step = ChangeStep::Propose { epoch: epoch.stamp(), change: change.clone() };
             let body = Body {
                 chain: epoch.committee.chain(),
                 sender: key.address(),

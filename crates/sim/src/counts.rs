@@ -81,6 +81,17 @@ macro_rules! seen {
                 Self::PulledPlug,
             ];
 
+            /// Those that only a story with laggards reaches often.
+            pub const OF_LAGGARDS: [Self; 7] = [
+                Self::Laggard,
+                Self::BaseOfLaggard,
+                Self::RunAfterCards,
+                Self::VoidRestart,
+                Self::MovedAside,
+                Self::DroppedChange,
+                Self::KeptRemoval,
+            ];
+
             /// What it is, for a report.
             pub fn words(self) -> &'static str {
                 match self {
@@ -188,6 +199,13 @@ seen! {
     Hurry: "slip: cards made before the heights agree",
     KeptMark: "slip: mark rolled back too, behind its bucket",
     StartAfterCard: "slip: node started between its card and its join",
+    RunAfterCards: "slip: all nodes run again after the cards",
+    VoidRestart: "restart given up, since a join showed later blocks",
+    MovedAside: "data moved aside by hand, since a join would not discard it",
+    DroppedChange: "decided change dropped by a restart that declares it",
+    KeptRemoval: "decided removal carried out by a restart",
+    Laggard: "producer far behind its votes in a disaster",
+    BaseOfLaggard: "restart from a block far beyond the last that any holder has run",
     RivalFile: "slip: second file assembled from the same cards",
     ReusedFile: "slip: file of another timeline used",
     PulledPlug: "slip: power cut in a card or a join",

@@ -35,6 +35,8 @@ pub const FIRST_SEED_FROM_RULES_5: u64 = 3_750_000;
 pub const FIRST_SEED_WITH_EMERGENCY: u64 = 4_000_000;
 /// From this seed on, disasters strike, and operators recover from them by the runbook.
 pub const FIRST_SEED_WITH_STORY: u64 = 5_000_000;
+/// From this seed on, a producer may be far behind when the disaster strikes, and all may run again after their cards.
+pub const FIRST_SEED_WITH_LAGGARDS: u64 = 6_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;

@@ -19,8 +19,6 @@ const FORMAT: Format = Format { magic: *b"MGHO", version: 1 };
 /// Releases 0.4.0 and 0.5.0 left this file on a producer that went on from an old disk.
 const GONE_BACK: &str = "gone-back";
 const MET: &str = "other-timelines";
-/// What counts only on the timeline on which it was written. The last two are of 0.5.0.
-const OF_ONE_TIMELINE: [&str; 5] = [NAME, GONE_BACK, MET, "offers", "overruling"];
 
 /// Makes `handovers` durable, in place of any earlier ones.
 pub fn save_handovers(disk: &dyn Disk, handovers: &[Arc<Handover>]) -> Result<(), StoreError> {
@@ -45,16 +43,6 @@ pub fn save_met(disk: &dyn Disk, met: &[TimelineTag]) -> Result<(), StoreError> 
 /// Those timelines, unless the file is damaged or cannot be read.
 pub fn load_met(disk: &dyn Disk) -> Result<Vec<TimelineTag>, StoreError> {
     Ok(load(disk, MET, FORMAT)?.unwrap_or_default())
-}
-
-/// Removes what the node has learnt of the timeline that it is leaving.
-pub fn leave_timeline(disk: &dyn Disk) -> Result<(), StoreError> {
-    for name in disk.list().map_err(LogError::io(NAME))? {
-        if OF_ONE_TIMELINE.contains(&name.as_str()) {
-            disk.remove(&name).map_err(LogError::io(&name))?;
-        }
-    }
-    Ok(())
 }
 
 fn load<T: BorshDeserialize>(

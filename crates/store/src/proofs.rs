@@ -20,13 +20,27 @@ pub fn save_proof(disk: &dyn Disk, proof: &DoubleVote) -> Result<(), StoreError>
 
 /// The kept proofs, without those that are damaged or cannot be read.
 pub fn load_proofs(disk: &dyn Disk) -> Result<Vec<DoubleVote>, StoreError> {
-    let (names, mut proofs) = (disk.list().map_err(LogError::io(PREFIX))?, Vec::new());
-    for name in names.iter().filter(|name| name.starts_with(PREFIX)) {
-        let bytes = intact(load_record(disk, name, FORMAT).map_err(LogError::from))?.flatten();
-        let found = bytes.and_then(|bytes| borsh::from_slice::<Vec<DoubleVote>>(&bytes).ok());
-        proofs.extend(found.into_iter().flatten());
+    Ok(by_file(disk)?.into_iter().flat_map(|(_, proofs)| proofs).collect())
+}
+
+/// Removes the proofs of later epochs than this. Another timeline may give their voters' ids to other producers.
+pub(crate) fn forget_proofs_after(disk: &dyn Disk, epoch: u64) -> Result<(), StoreError> {
+    for (name, proofs) in by_file(disk)? {
+        if proofs.iter().any(|it| it.first.block.round.epoch() > epoch) {
+            disk.remove(&name).map_err(LogError::io(&name))?;
+        }
     }
-    Ok(proofs)
+    Ok(())
+}
+
+fn by_file(disk: &dyn Disk) -> Result<Vec<(String, Vec<DoubleVote>)>, StoreError> {
+    let load = |name: String| {
+        let bytes = intact(load_record(disk, &name, FORMAT).map_err(LogError::from))?.flatten();
+        let found = bytes.and_then(|bytes| borsh::from_slice(&bytes).ok());
+        Ok((name, found.unwrap_or_default()))
+    };
+    let names = disk.list().map_err(LogError::io(PREFIX))?.into_iter();
+    names.filter(|name| name.starts_with(PREFIX)).map(load).collect()
 }
 
 #[cfg(test)]
@@ -39,6 +53,15 @@ mod tests {
 
     fn proof(voter: u16, round: u64) -> DoubleVote {
         DoubleVote { first: vote(voter, Round(round), 1), second: vote(voter, Round(round), 2) }
+    }
+
+    #[test]
+    fn a_node_that_leaves_a_timeline_keeps_only_the_proofs_of_shared_epochs() {
+        let (disk, [kept, lost]) =
+            (MemDisk::new(), [1, 2].map(|it| proof(4, Round::first_of(it).0)));
+        [&kept, &lost].into_iter().for_each(|it| save_proof(&disk, it).unwrap());
+        crate::leave_timeline(&disk, 1).unwrap();
+        assert_eq!(load_proofs(&disk).unwrap(), [kept]);
     }
 
     #[test]

@@ -193,7 +193,7 @@ pub fn judge_producer(
 
     // This doubt need not be saved here, since no mark is written before a recovery has ended. So a
     // start with the wrong folder of marks leaves the disk sound.
-    if !record.is_behind() && votes.marks.is_kept && !votes.marks.has_outside {
+    if !record.is_behind() && votes.marks.is_expected && !votes.marks.has_outside {
         (trust, record) = (Trust::Old(Sign::MarkGone), record.copied());
     }
     if record.is_behind() {

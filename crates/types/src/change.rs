@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::genesis::check_committee;
 use crate::hash::digest;
 use crate::{
-    Address, Amount, BadGenesis, ChainId, Epoch, Genesis, Hash, Params, Producer, ProducerId, Rules,
+    Address, Amount, BadGenesis, ChainId, Epoch, Genesis, Hash, Params, Producer, ProducerId,
+    Rules, Timeline,
 };
 
 /// The longest name of a producer that joins, or of a release.
@@ -80,11 +81,25 @@ fn check_name(name: &str) -> Result<(), BadChange> {
     (is_plain && (1..=MAX_NAME_BYTES).contains(&name.len())).then_some(()).ok_or(BadChange::BadName)
 }
 
+/// What a proposal calls epoch `number`. A restart uses the numbers of lost epochs again. So under rules 7 a later
+/// timeline mixes its hash in, and approvals that were signed on another timeline fit none of its epochs.
+pub fn epoch_stamp(number: u64, rules: Rules, timeline: Timeline) -> u64 {
+    let tag = if rules >= Rules::SEVENTH { timeline } else { Timeline::FIRST }.tag();
+    number ^ u64::from_le_bytes(tag.0)
+}
+
+impl Epoch {
+    /// What a proposal [calls it](epoch_stamp).
+    pub fn stamp(&self) -> u64 {
+        epoch_stamp(self.number, self.rules, self.committee.timeline())
+    }
+}
+
 impl Change {
-    /// The id of the proposal to make this change in that `epoch`. An approval names it, and so
-    /// counts for no other change, epoch or chain.
-    pub fn id(&self, chain: ChainId, epoch: u64) -> Hash {
-        Hash(digest(b"chng", &(chain, epoch, self)))
+    /// The id of the proposal to make this change in the epoch with that [stamp](epoch_stamp). An approval
+    /// names it, and so counts for no other change, epoch or chain.
+    pub fn id(&self, chain: ChainId, stamp: u64) -> Hash {
+        Hash(digest(b"chng", &(chain, stamp, self)))
     }
 
     /// Whether it can give or take a seat.
@@ -151,7 +166,7 @@ impl Change {
 pub enum ChangeStep {
     /// A producer proposes a change, and approves it.
     Propose {
-        /// The epoch that it is to end.
+        /// The [stamp](epoch_stamp) of the epoch that it is to end.
         #[serde(with = "crate::json_number")]
         epoch: u64,
         /// The change.

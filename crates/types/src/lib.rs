@@ -35,7 +35,7 @@ pub use allowance::Allowance;
 pub use amount::{Amount, MAX_DECIMALS, ParseAmountError};
 pub use batch::{Batch, BatchKind};
 pub use block::{Block, BlockRef, Continuation, MAX_EXTENSIONS, Rules};
-pub use change::{BadChange, Change, ChangeStep, Decision, MAX_NAME_BYTES};
+pub use change::{BadChange, Change, ChangeStep, Decision, MAX_NAME_BYTES, epoch_stamp};
 pub use clocks::{Moment, Now};
 pub use committee::{Committee, Untrusted, check_trust};
 pub use committees::Committees;

@@ -104,6 +104,11 @@ impl Restart {
         self.base.round.epoch() + 1
     }
 
+    /// Whether its operators have accepted that blocks after the base may be lost.
+    pub fn declares_loss(&self) -> bool {
+        self.sound.is_empty()
+    }
+
     /// Whether `round` lies beyond its base, in the epoch that it ends. Any block that a majority has
     /// confirmed in an earlier round is the base or an ancestor of it.
     pub fn discards(&self, round: Round) -> bool {
@@ -167,6 +172,12 @@ impl Lineage {
     /// Whether `round` lies beyond the base of a restart, in the epoch which that has ended.
     pub fn has_discarded(&self, round: Round) -> bool {
         self.restarts().any(|it| it.discards(round))
+    }
+
+    /// Whether a restart has declared a loss since the last timeline that it shares with the `other` lineage.
+    pub fn declares_loss_since(&self, other: &Self) -> bool {
+        let mut unshared = self.restarts().filter(|it| !other.includes(it.timeline()));
+        unshared.any(Restart::declares_loss)
     }
 
     /// The last block that counts here of a history with the `other` lineage, unless all of them do or

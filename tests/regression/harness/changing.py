@@ -28,9 +28,11 @@ class Changing(Operators):
         wait_for(lambda: self.chain(via).get("epoch", 0) > before["epoch"], 60, "the change")
         return True
 
-    def restart_without(self, stayers: list[int], *gone: int) -> Any:
+    def restart_without(self, stayers: list[int], *gone: int, drops_change: bool = False) -> Any:
         """A lossless restart by stopped producers, but for starting them."""
-        made = assemble(self, [card(self, i) for i in stayers], without=gone)
+        options = ["--may-lose-blocks"] * drops_change
+        made = assemble(self, [card(self, i) for i in stayers], *options, without=gone)
+        assert made["lossless"]
         for i in stayers:
             join(self, i, made["hash"])
         return made

@@ -49,7 +49,7 @@ impl Consensus {
     /// shows such a join, and any vote shows that its voter has seen enough of them.
     pub(super) fn unopened(&self) -> Option<Hindrance> {
         let has_opened = self.record.last_vote.is_some() || self.certified.tip.is_some();
-        let restart = self.committees.restart().filter(|it| !has_opened && !it.sound.is_empty())?;
+        let restart = self.committees.restart().filter(|it| !has_opened && !it.declares_loss())?;
         let own = (&restart.sound, self.committees.of(restart.base.round)?.majority());
         let others = restart.neighbours.iter().map(|(some, needed)| (some, usize::from(*needed)));
         [own].into_iter().chain(others).find_map(|(some, needed)| {

@@ -17,13 +17,14 @@
 //! 5. Only a join changes a node's timeline. It uses up the card, and without one the node joins blank.
 //! 6. The id is in every handshake and vote. An earlier timeline counts only up to the base.
 //! 7. Within a timeline, every final certificate is a fact, whoever shows it.
+//! 8. A join discards blocks only if a lossy restart lies between the disk's timeline and the new one.
 
 mod moves;
 mod properties;
 mod search;
 mod state;
 
-use properties::Violation::{self, FalseClaim, Fork, Stray, Stuck};
+use properties::Violation::{self, FalseClaim, Fork, SilentLoss, Stray, Stuck};
 
 /// A rule that is left out or loosened, to show that it is needed and that the search notices.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,6 +52,7 @@ enum Weakening {
     EndedTimelinesCountPastTheBase,
     EndedTimelinesHandOver,
     JumpNeedsOldHashes,
+    JoinDiscardsUnasked,
 }
 
 /// The bounds of one search. Within them, runs of any length are covered.
@@ -197,6 +199,12 @@ fn only_a_join_that_uses_up_a_card_may_give_a_vote() {
     case([3, 0], [2, 1, 0]).needs(Weakening::RestartIsFollowedUnasked, Stuck);
     let twice = Case { loses_disks: false, ..case([5, 0], [2, 2, 0]).lossless() };
     twice.needs(Weakening::CardServesTwoFiles, FalseClaim);
+}
+
+/// The producers run again after their cards, and make a block.
+#[test]
+fn a_join_must_refuse_to_discard_blocks_for_a_lossless_restart() {
+    case([3, 0], [2, 1, 0]).lossless().needs(Weakening::JoinDiscardsUnasked, SilentLoss);
 }
 
 #[test]

@@ -284,11 +284,28 @@ impl<'a> Rules<'a> {
         }
     }
 
-    /// Rule 5, with a live card. Joining without one gives a blank disk, as losing the disk does.
+    /// Rules 5 and 8. Joining without a live card gives a blank disk, as losing the disk does.
     fn join(&mut self, at: u8, restart: Id) {
         let (state, old) = (self.state, *self.state.disk(at));
         let is_let_in = self.is(Weakening::FileAloneGivesAVote) && old.timeline.is_none();
+        let [own, new] = [old.tip, restart].map(|it| state.entry(it).lineage);
+        // A card may show a mere lock, which no join can judge. The claim of its restart answers for that block.
+        let is_claimed = old.sound_cards.has(restart);
+        let discards =
+            !is_claimed && own.without(new).and(state.entries(|it| it.is_block())) != Set::EMPTY;
+        let lossy = new.and(state.entries(|it| it.kind == Kind::Lossy));
+        if discards && lossy.without(own) == Set::EMPTY && !self.is(Weakening::JoinDiscardsUnasked)
+        {
+            return;
+        }
+        let is_silent_loss = discards && lossy == Set::EMPTY;
         if !old.cards.has(restart) && !is_let_in {
+            if self.case.loses_disks {
+                self.push(Move::Join { at, restart }, |after| {
+                    *after.disk_mut(at) = Disk::default();
+                    after.has_silent_loss |= is_silent_loss;
+                });
+            }
             return;
         }
         let mut disk = Disk { timeline: Some(restart), tip: restart, ..Disk::default() };
@@ -304,6 +321,7 @@ impl<'a> Rules<'a> {
         let opens = is_shut && self.are_enough(state.entry(restart).parent, joined);
         self.push(Move::Join { at, restart }, |after| {
             *after.disk_mut(at) = disk;
+            after.has_silent_loss |= is_silent_loss;
             for (other, machine) in (0..).zip(&mut after.machines) {
                 machine.joined.put(restart, joined.has(other) && !opens);
             }

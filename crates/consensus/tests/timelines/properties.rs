@@ -14,10 +14,13 @@ pub(crate) enum Violation {
     FalseClaim,
     /// A majority of a timeline's committee has sound disks and has chosen it, but can make no block.
     Stuck,
+    /// A join has discarded a block, and nobody had declared a loss.
+    SilentLoss,
 }
 
 impl Violation {
-    pub(crate) const ALL: [Self; 4] = [Self::Fork, Self::Stray, Self::FalseClaim, Self::Stuck];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Fork, Self::Stray, Self::FalseClaim, Self::Stuck, Self::SilentLoss];
 
     pub(crate) fn is_in(self, case: &Case, state: &State) -> bool {
         // Byzantine producers can undo a block that is only confirmed, and need not help a majority.
@@ -29,6 +32,7 @@ impl Violation {
                 machine.disk.timeline.is_some_and(|it| !state.descends(machine.disk.tip, it))
             }),
             Self::FalseClaim => has_false_claim(state, kept),
+            Self::SilentLoss => state.has_silent_loss,
             Self::Stuck => is_honest && running(state).members().any(|it| is_stuck(state, it)),
         }
     }

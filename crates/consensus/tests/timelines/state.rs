@@ -153,6 +153,8 @@ pub(crate) struct Machine {
 pub(crate) struct State {
     pub(crate) tree: Vec<Entry>,
     pub(crate) machines: Vec<Machine>,
+    /// Whether a join has taken a block off a disk, though no restart that it rests on was called lossy.
+    pub(crate) has_silent_loss: bool,
 }
 
 impl State {
@@ -165,7 +167,7 @@ impl State {
         machines.resize(founders + spares, Machine::default());
         let genesis =
             Entry { parent: 0, timeline: 0, kind: Kind::Genesis, lineage: only, height: 0 };
-        Self { tree: vec![genesis], machines }
+        Self { tree: vec![genesis], machines, has_silent_loss: false }
     }
 
     pub(crate) fn entry(&self, id: Id) -> &Entry {

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use marrowgate_types::{
-    Address, BadChange, Change, ChangeStep, Decision, Handover, Hash, ProducerId, Timestamp,
+    Address, BadChange, Change, ChangeStep, Decision, Handover, Hash, ProducerId, Rules, Timestamp,
     Warrant,
 };
 
@@ -78,9 +78,13 @@ impl World {
         if self.decided()?.is_some() {
             return refuse(Obstacle::UnderWay);
         }
+        // In a restart's first block the epoch is still the old timeline's, and the restart would undo a decision.
+        if epoch.rules >= Rules::SEVENTH && self.timeline != epoch.committee.timeline() {
+            return refuse(Obstacle::UnderWay);
+        }
         let mut proposal = match (self.facts.proposal(id)?.filter(|it| now < it.until), step) {
             (Some(open), _) => open,
-            (None, ChangeStep::Propose { epoch: named, change }) if *named == epoch.number => {
+            (None, ChangeStep::Propose { epoch: named, change }) if *named == epoch.stamp() => {
                 if let Err(why) = change.check(epoch) {
                     return Ok(Err((Obstacle::Unsound, Some(why))));
                 }

@@ -4,7 +4,8 @@ use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Cause, Obstacle, READY_MS, Refusal, Status};
 use marrowgate_types::{
     Action, Address, Amount, BadChange, Block, BlockHash, BlockRef, Certificate, Change,
-    ChangeStep, Handover, Hash, Params, Phase, Producer, ProducerId, Round, SecretKey, TxId, Units,
+    ChangeStep, Handover, Hash, Params, Phase, Producer, ProducerId, Restart, Round, Rules,
+    SecretKey, Timeline, Transaction, TxId, Units, epoch_stamp,
 };
 
 use crate::puppet::*;
@@ -25,7 +26,7 @@ fn four(params: Params) -> Sandbox {
 }
 
 fn id(chain: &Sandbox, change: &Change) -> Hash {
-    change.id(chain.state().epoch().committee.chain(), chain.state().epoch().number)
+    change.id(chain.state().epoch().committee.chain(), chain.state().epoch().stamp())
 }
 
 fn take(chain: &mut Sandbox, sender: u8, step: ChangeStep) -> Result<(), Obstacle> {
@@ -43,7 +44,7 @@ fn take(chain: &mut Sandbox, sender: u8, step: ChangeStep) -> Result<(), Obstacl
 }
 
 fn approve(chain: &mut Sandbox, sender: u8, change: &Change) -> Result<(), Obstacle> {
-    let epoch = chain.state().epoch().number;
+    let epoch = chain.state().epoch().stamp();
     take(chain, sender, ChangeStep::Propose { epoch, change: change.clone() })
 }
 
@@ -247,6 +248,62 @@ fn a_node_refuses_an_unsound_change_with_the_reason_and_takes_few_free_steps_at_
     assert!(matches!(judge(Change::AddProducer(producer(1)), 0), Err(Refusal::BadChange(_))));
     assert_eq!(judge(Change::Steward(alice()), 7), Ok(Amount(1)));
     assert_eq!(judge(Change::Steward(alice()), 8), Err(Refusal::StepsPending));
+}
+
+/// Begins a timeline with a block that holds these `transactions`. The `card` sets it apart from others.
+fn restart(chain: &mut Sandbox, card: u8, transactions: &[Transaction]) {
+    let state = chain.state().clone();
+    let (round, hash) = (Round::first_of(state.epoch().number), BlockHash::ZERO);
+    let restart = Restart {
+        base: BlockRef { round, height: state.height(), hash, state_root: state.root() },
+        time: state.time(),
+        parent: state.epoch().committee.hash(),
+        leavers: Vec::new(),
+        cards: vec![(key(0), Hash([card; 32]))],
+        sound: Vec::new(),
+        neighbours: Vec::new(),
+    };
+    let (ledger, time) = (state.ledger(), state.next_slot_start());
+    let (begun, handover) = (ledger.begin_block(&state).unwrap(), restart.into_handover());
+    chain.adopt(ledger.finish_with(&begun, time, Some(&handover), transactions).unwrap());
+}
+
+#[test]
+fn a_proposal_of_a_lost_timeline_fits_no_epoch_of_the_one_that_stands() {
+    let (mut chain, change) = (four(Params::default()), Change::Steward(key(3)));
+    let (mut changed, mut rival) = (chain.clone(), chain.clone());
+    decide(&mut changed, &Change::Steward(alice()));
+    hand_over(&mut changed);
+    restart(&mut rival, 1, &[]);
+    restart(&mut chain, 2, &[]);
+    for lost in [changed, rival] {
+        let [theirs, ours] = [&lost, &chain].map(|it| it.state().epoch().clone());
+        assert_eq!(theirs.number, ours.number);
+        let step = ChangeStep::Propose { epoch: theirs.stamp(), change: change.clone() };
+        assert_eq!(take(&mut chain, 0, step), Err(Obstacle::NotOpen));
+        approve(&mut chain, 0, &change).unwrap();
+        let step = ChangeStep::Approve { proposal: id(&lost, &change) };
+        assert_eq!(take(&mut chain, 1, step), Err(Obstacle::NotOpen));
+    }
+    decide(&mut chain, &change);
+    assert!(is_decided(&chain));
+}
+
+#[test]
+fn a_stamp_is_the_epochs_number_on_the_first_timeline_and_under_earlier_rules() {
+    assert_eq!(epoch_stamp(3, Rules::SEVENTH, Timeline::FIRST), 3);
+    assert_eq!(epoch_stamp(3, Rules::SIXTH, Timeline(Hash([1; 32]))), 3);
+    assert_eq!(epoch_stamp(3, Rules::SEVENTH, Timeline(Hash([1; 32]))), 0x0101_0101_0101_0102);
+}
+
+#[test]
+fn no_step_counts_in_a_restarts_first_block() {
+    let (mut chain, change) = (four(Params::default()), Change::Steward(alice()));
+    let step = chain.transaction(key(0), Action::Change(ChangeStep::Propose { epoch: 0, change }));
+    let sent = step.id();
+    restart(&mut chain, 1, &[step]);
+    let cause = chain.wait(sent).failure().map(|it| it.cause.clone());
+    assert_eq!(cause, Some(Cause::CannotChange(Obstacle::UnderWay)));
 }
 
 #[test]

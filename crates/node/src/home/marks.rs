@@ -12,6 +12,9 @@
 //! If most producers' containers were made anew without their marks, the chain would wait for a restart. So
 //! a node that may get a seat refuses its first start if that folder cannot be written, or would not last
 //! as long as its home. Later it only warns. A devnet is exempt.
+//!
+//! Release 0.4.0 kept marks too, but did not note that in the data. So its data must find a mark, unless that
+//! release ran in a container, whose own layer is gone with the upgrade. Other data gets the file `MARKS-NOTED`.
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -21,13 +24,15 @@ use std::{fs, io};
 
 use marrowgate_disk::{Disk, FsDisk, identity_of, user_state_folder};
 use marrowgate_replica::trust::{MarkPlace, expect_no_mark};
-use marrowgate_types::{Address, Genesis, Hash, encode};
+use marrowgate_store::{BlockLog, StoreError, Version};
+use marrowgate_types::{Address, Genesis, Hash, Rules, encode};
 use rustix::fs::{major, minor, stat, statfs};
 
-use super::{Home, HomeError, at};
+use super::{Home, HomeError, at, exists, save};
 use crate::DEVNET_NAME;
 
 const NAME_IN_HOME: &str = "last-vote";
+const NOTED: &str = "MARKS-NOTED";
 const DEVNET_PREFIX: &str = "devnet-";
 /// Devnets are thrown away without notice, so their marks go once they are unused for this long.
 const DEVNET_MARK_LIFE: Duration = Duration::from_secs(24 * 3_600);
@@ -92,7 +97,13 @@ impl Home {
     ) -> Result<Vec<MarkPlace>, HomeError> {
         let disk = Arc::new(FsDisk::new(&self.0).map_err(at(&self.0))?);
         let (name, earlier_names) = (NAME_IN_HOME.into(), vec![]);
-        let mut places = vec![MarkPlace { disk, name, earlier_names, is_outside_home: false }];
+        let mut places = vec![MarkPlace {
+            disk,
+            name,
+            earlier_names,
+            is_outside_home: false,
+            is_expected: false,
+        }];
         let place_in = |folder: &Path| self.mark_place_in(folder, genesis, key);
         // A devnet's marks in the usual folder are swept away, so its data never counts on them.
         let is_devnet = genesis.name == DEVNET_NAME;
@@ -107,7 +118,30 @@ impl Home {
                 Err(error) => tracing::debug!(%error, "the default folder of marks is unusable"),
             },
         }
+        let outside = places.last_mut().filter(|it| it.is_outside_home && !is_devnet);
+        let noted = self.data().join(NOTED);
+        match outside {
+            _ if exists(&noted)? => {}
+            Some(place) if self.may_be_of_0_4_0()? && !self.is_volume_of_a_container() => {
+                place.is_expected = true;
+                // The operator may have named a folder only now.
+                let usual =
+                    default_folder().ok().filter(|it| it.metadata().is_ok() && !has_mark(place));
+                places.extend(usual.and_then(|it| place_in(&it).ok()).filter(has_mark));
+            }
+            _ => save(&noted, "")?,
+        }
         Ok(places)
+    }
+
+    /// Whether a release that keeps marks has voted here, and the log is one that 0.4.0 could have written.
+    fn may_be_of_0_4_0(&self) -> Result<bool, HomeError> {
+        let version = BlockLog::version_on(&self.open_disk()?).map_err(StoreError::from)?;
+        Ok(exists(&self.0.join(NAME_IN_HOME))? && version == Version::of(Rules::FOURTH))
+    }
+
+    fn is_volume_of_a_container(&self) -> bool {
+        is_fleeting(Path::new("/")) && !is_fleeting(&self.0)
     }
 
     /// Fails if those `places` plainly have no mark that outlasts the home. Neither a devnet nor a home
@@ -158,8 +192,20 @@ impl Home {
                 let _ = remove_if_unused(&folder.join(other));
             }
         }
-        Ok(MarkPlace { disk: Arc::new(disk), name, earlier_names, is_outside_home: true })
+        Ok(MarkPlace {
+            disk: Arc::new(disk),
+            name,
+            earlier_names,
+            is_outside_home: true,
+            is_expected: false,
+        })
     }
+}
+
+fn has_mark(place: &MarkPlace) -> bool {
+    let is_written =
+        |name: &String| place.disk.read(name).is_ok_and(|it| it.is_some_and(|it| !it.is_empty()));
+    place.earlier_names.iter().chain([&place.name]).any(is_written)
 }
 
 fn remove_if_unused(mark: &Path) -> io::Result<()> {

@@ -267,7 +267,8 @@ async fn serve(
     tokio::spawn(driver.transport.clone().maintain_mesh(seeds, home.addresses_file()));
     drop(view);
     tokio::spawn(room::watch(home.data()));
-    let listened = crate::restart::listen_to_followers(driver.views.subscribe());
+    let listened =
+        crate::restart::listen_to_followers(driver.views.subscribe(), driver.transport.clone());
     let (halt, mut halted) = oneshot::channel();
     std::thread::Builder::new().name("replica".into()).spawn(|| halt.send(driver.run()))?;
 
@@ -292,7 +293,8 @@ async fn serve(
         biased;
         Ok(halt) = &mut halted => return Err(NodeError::Halt(halt)),
         // An operator who stops the node may have thought better of the restart.
-        () = listened, if parts.is_restart_due => if !stop.is_cancelled() {
+        listened = listened, if parts.is_restart_due => if !stop.is_cancelled() {
+            listened.map_err(Box::new)?;
             return Err(NodeError::HasListened);
         },
         served = api => served.map_err(io::Error::from)?.map_err(|e| NodeError::Api(e.into()))?,

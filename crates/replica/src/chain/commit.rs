@@ -87,7 +87,7 @@ impl Chain {
         let certificates = held.filter_map(|(_, candidate)| candidate.certificate.as_ref());
         let ranked = certificates.map(|it| (it.phase == Phase::Finalize, it.block));
         let best = ranked.filter(|&(is_final, block)| is_final || block.round > confirmed).max();
-        best.map(|(_, block)| block.hash)
+        best.map(|(_, block)| block.hash).or(self.execution.window_end)
     }
 
     fn path_to(&self, tip: BlockHash) -> Option<Commit> {

@@ -1,14 +1,16 @@
 //! Taking candidates from wanted to held: gathering batches, then logging and executing at once.
 //!
 //! Only a window of blocks may wait in memory. A producer that is further behind still logs the later
-//! ones, so that it can vouch for them, and reads each back when its turn comes.
+//! ones, so that it can vouch for them, and reads each back when its turn comes. It logs their certificates too,
+//! so that after a start it commits them as it would have before. Where a whole window has none, a
+//! descendant's certificate proves those blocks, and they are committed on that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_ledger::State;
 use marrowgate_store::intact;
-use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Timestamp, Units};
+use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Rules, Timestamp, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
 use super::capacity::{Stopwatch, Took};
@@ -48,6 +50,8 @@ pub(super) struct Execution {
     /// That of the latest blocks. One light block among heavy ones lowers it by only a quarter.
     pub(super) recent_weight: Units,
     linked_height: Height,
+    /// The last block of a full window, if it is known to be confirmed.
+    pub(super) window_end: Option<BlockHash>,
 }
 
 /// Why a block is invalid, as far as that shows without running it.
@@ -112,11 +116,14 @@ impl Chain {
         // For each candidate that is linked to the chain, how many blocks up to it are under way, and how
         // many are not logged.
         let (mut under_way, mut gathering) = (BTreeMap::new(), Vec::new());
+        let mut due = self.tree.proven();
+        due.retain(|&hash| self.tree.get(hash).is_some_and(|it| it.block.round > confirmed.round));
+        self.execution.window_end = None;
         for hash in self.tree.upward() {
             let Some(candidate) = self.tree.get(hash).filter(|it| !it.is_dormant()) else {
                 continue;
             };
-            let Block { parent, height, round, .. } = *candidate.block;
+            let Block { parent, height, .. } = *candidate.block;
             let on_chain = self.tree.trunk.find(parent).map(|_| (0, 0));
             let Some((before, unlogged)) = on_chain.or(under_way.get(&parent).copied()) else {
                 continue;
@@ -125,8 +132,13 @@ impl Chain {
             if candidate.certified {
                 self.execution.linked_height = self.execution.linked_height.max(height);
             }
-            let due = candidate.certificate.is_some() && round > confirmed.round;
-            let count = before + u64::from(candidate.executed().is_none() || due);
+            let count = before + u64::from(candidate.executed().is_none() || due.contains(&hash));
+            if before >= window
+                && due.contains(&parent)
+                && self.tree.get(parent).is_some_and(|it| it.held().is_some())
+            {
+                self.execution.window_end = Some(parent);
+            }
             let is_logged = candidate.is_logged();
             under_way.insert(hash, (count, unlogged + u64::from(!is_logged)));
             // A log that is far behind catches up ahead of the execution only if finality waits for it.
@@ -206,11 +218,15 @@ impl Chain {
             block.round < best.block.round && block.height.0 + UNSYNCED_DEPTH <= best.block.height.0
         });
         let sync = around.io.me.producer().is_some() && !is_passed;
+        let ahead = self.certificate_to_log(hash).filter(|_| around.io.is_producer());
         self.tree.get_mut(hash).expect("it was just found").stored = Stored::Writing;
         let weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
         self.capacities.note_logged(block.height, weight, self.confirmed().block.height);
         let queued_ms = around.io.uptime_ms;
-        let write = move || Ok(log.write_block(block, &batches, sync)?);
+        let write = move || {
+            ahead.iter().try_for_each(|it| log.certify_ahead(it))?;
+            Ok(log.write_block(block, &batches, sync)?)
+        };
         around.run(JobKind::WriteBlock, write, move |chain, around, body| {
             let took = chain.execution.log_queue.took(queued_ms, around);
             chain.capacities.logging.observe(around.io.params, weight, took);
@@ -218,6 +234,16 @@ impl Chain {
                 candidate.stored = Stored::At(body);
             }
         });
+    }
+
+    /// The certificate that is logged with a block whose parent has yet to run: its own, or else the parent's.
+    /// Only blocks of the chain's epoch are vouched for, and only their rounds show whether a restart discards them.
+    fn certificate_to_log(&self, hash: BlockHash) -> Option<Arc<Certificate>> {
+        let own = self.tree.get(hash)?;
+        let parent = self.tree.get(own.block.parent).filter(|it| it.executed().is_none())?;
+        let certificate = own.certificate.as_ref().or(parent.certificate.as_ref())?;
+        let is_of_epoch = certificate.block.round.epoch() == self.epochs().current().number;
+        (self.tree.allows_vouching() && is_of_epoch).then(|| certificate.clone())
     }
 
     fn start_executing(&mut self, around: &mut Around<'_>, hash: BlockHash) {

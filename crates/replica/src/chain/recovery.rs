@@ -140,6 +140,7 @@ pub(crate) fn recover(
     log.continue_after(finalized, head);
 
     let mut tree = Tree::new(chain);
+    tree.base = config.lineage.restart().map(|it| it.base.hash);
     let needed = manifest.needed_segment();
     let on_trunk = (finalized.height.0..=head.0).filter_map(|it| log.entry(Height(it)).ok()?);
     let on_trunk: BTreeSet<_> = on_trunk.map(|entry| entry.body).collect();
@@ -158,6 +159,11 @@ pub(crate) fn recover(
     let last_final = last_final_certificate(&log)?;
     for certificate in last_final.into_iter().chain(last_certificate.flatten().flatten()) {
         tree.certify(&certificate)?;
+    }
+    for certificate in log.certificates_ahead()? {
+        if tree.get(certificate.block.hash).is_some() {
+            tree.certify(&certificate)?;
+        }
     }
     let lost = last_saved.filter(|it| it.block.height > head);
     Ok(Recovered {
@@ -282,10 +288,7 @@ fn replay(
         let Some((reference, (block, batches))) = found else { return Ok(bytes) };
         bytes += replay_bytes(&batches);
         let state = run(ledger, &state, &block, &batches, reference)?;
-        // Only a start without a checkpoint replays enough to matter.
-        if ledger.store().excess_bytes() > 2 * settings.checkpoint_bytes {
-            save_unlisted(ledger.store(), manifest, &state)?;
-        }
+        save_if_large(ledger.store(), manifest, settings, &state)?;
         let certificate =
             entry.filter(|entry| entry.block == reference).map(|it| log.certificate(it));
         let certificate = intact(certificate.transpose())?.flatten().flatten();
@@ -298,7 +301,16 @@ fn last_final_certificate(log: &BlockLog) -> Result<Option<Arc<Certificate>>, Ha
 }
 
 /// Frees the memory of a long replay, and the disk that it took for that before.
-fn save_unlisted(store: &Store, manifest: &CheckpointList, state: &State) -> Result<(), Halt> {
+/// Only a start without a checkpoint, or a laggard's card, replays enough to matter.
+fn save_if_large(
+    store: &Store,
+    manifest: &CheckpointList,
+    settings: &Settings,
+    state: &State,
+) -> Result<(), Halt> {
+    if store.excess_bytes() <= 2 * settings.checkpoint_bytes {
+        return Ok(());
+    }
     let listed = manifest.all().map(|it| it.block.state_root);
     // This comes first, so that a tight disk can be pruned for the write.
     store.retain(&Vec::from_iter(listed));
@@ -367,11 +379,12 @@ fn run(
 
 /// The state after a `block` that is logged above the trunk, if all of its branch is, and runs.
 pub(crate) fn run_candidate(
-    ledger: &Ledger,
-    log: &BlockLog,
-    tree: &Tree,
+    recovered: &Recovered,
+    settings: &Settings,
     block: BlockRef,
 ) -> Result<Option<State>, Halt> {
+    let Recovered { ledger, blocks, manifest, tree, .. } = recovered;
+    let log = blocks.log();
     let branch: Vec<_> = tree.lineage(block.hash).map(|(_, candidate)| candidate).collect();
     let Some(fork) = branch.last().and_then(|it| tree.trunk.find(it.block.parent)) else {
         return Ok(None);
@@ -385,6 +398,7 @@ pub(crate) fn run_candidate(
         let Some((child, batches)) = loaded.flatten().filter(is_next) else { return Ok(None) };
         let transactions = batches.iter().flat_map(|batch| batch.transactions());
         state = ledger.run_block(&state, &child, transactions)?.0;
+        save_if_large(ledger.store(), manifest, settings, &state)?;
     }
     agree(BlockRef { state_root: state.root(), ..block }, block)?;
     Ok(Some(state))

@@ -7,14 +7,15 @@
 //! meet a final quorum of the other in a single Byzantine producer.
 //!
 //! The new committee is the base's, less those who are gone. If any are, `final_quorum` returns to its
-//! default. A decided change whose epoch has no block up to the base is dropped.
+//! default. The restart takes the place of a change that the base has decided, and whose epoch has yet to begin.
+//! It carries a removal out itself. Any other change is lost, which the operator must accept as for blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use marrowgate_types::{
-    Address, BlockRef, Committee, Committees, Height, Lineage, ProducerId, Restart, Timeline,
-    Timestamp,
+    Address, BlockRef, Change, Committee, Committees, Height, Lineage, ProducerId, Restart,
+    Timeline, Timestamp,
 };
 
 use super::join::counts;
@@ -26,7 +27,7 @@ use crate::Config;
 pub struct Choices {
     /// The producers who are gone for good.
     pub without: Vec<Address>,
-    /// Whether a restart will do that cannot be shown to be lossless.
+    /// Whether a restart will do that cannot be shown to be lossless, or that drops a decided change.
     pub may_lose_blocks: bool,
     /// The timeline that stands, where the cards show rivals.
     pub timeline: Option<Timeline>,
@@ -39,6 +40,8 @@ pub struct Assembled {
     pub lineage: Lineage,
     /// Whether it keeps every confirmed block.
     pub is_lossless: bool,
+    /// The decided change that it drops.
+    pub dropped: Option<Change>,
     /// The block that it goes on from.
     pub base: BlockRef,
     /// That block's time.
@@ -131,10 +134,23 @@ impl Choices {
         Ok((*choose_base(config, &cards, &lineage)?.1.1).clone())
     }
 
-    fn leavers(&self, old: &Committee) -> Result<Vec<ProducerId>, RestartError> {
+    /// Those who lose their seats, and the `decided` change unless that carries it out.
+    fn leavers(
+        &self,
+        old: &Committee,
+        decided: Option<&Change>,
+    ) -> Result<(Vec<ProducerId>, Option<Change>), RestartError> {
         let seat = |&key: &Address| old.id_of(key).ok_or(RestartError::NoSeat(key.to_string()));
-        let leavers: BTreeSet<_> = self.without.iter().map(seat).collect::<Result<_, _>>()?;
-        Ok(leavers.into_iter().collect())
+        let mut leavers: BTreeSet<_> = self.without.iter().map(seat).collect::<Result<_, _>>()?;
+        let mut dropped = decided.cloned();
+        if let Some(Change::RemoveProducer(key)) = decided {
+            let removed = seat(key)?;
+            if old.ids().any(|id| id != removed && !leavers.contains(&id)) {
+                leavers.insert(removed);
+                dropped = None;
+            }
+        }
+        Ok((leavers.into_iter().collect(), dropped))
     }
 }
 
@@ -154,11 +170,15 @@ fn check_enough(next: &Committee, cards: &[Checked<'_>]) -> Result<(), RestartEr
 fn neighbours<'a>(
     known: &Committees,
     old: &Committee,
-    cards: impl Iterator<Item = &'a Holdings>,
+    cards: impl Iterator<Item = &'a Holdings> + Clone,
 ) -> Vec<Committee> {
+    let has_final = |card: &Holdings| card.finalized.round.epoch() == old.epoch();
+    // A majority includes an honest producer, so a laggard that has yet to see the epoch begin need not be asked.
+    let witnesses = cards.clone().filter(|it| has_final(it) && old.id_of(it.key).is_some());
+    let is_shown = old.is_restart() || witnesses.count() >= old.majority();
     let mut found = Vec::new();
     for card in cards {
-        let is_settled = old.is_restart() || card.finalized.round.epoch() == old.epoch();
+        let is_settled = is_shown || has_final(card);
         let outgoing = known.all().iter().rev().nth(1).filter(|_| !is_settled);
         let decided = card.decided.as_ref().filter(|_| card.block.round.epoch() == old.epoch());
         let incoming = decided.map(|change| old.after(change));
@@ -180,7 +200,7 @@ pub fn assemble(
     let cards = check(config, cards)?;
     let lineage = standing(config, &cards, choices.timeline)?;
     let (eligible, (best, old)) = choose_base(config, &cards, &lineage)?;
-    let (base, leavers) = (best.block, choices.leavers(&old)?);
+    let (base, (leavers, dropped)) = (best.block, choices.leavers(&old, best.decided.as_ref())?);
     let next = old.without(&leavers).map_err(|_| RestartError::NobodyStays)?;
     check_enough(&next, &cards)?;
 
@@ -212,6 +232,9 @@ pub fn assemble(
         let (sound, needed) = shortfall.unwrap_or(own);
         return Err(RestartError::MayLoseBlocks { base: base.height, sound, needed });
     }
+    if dropped.is_some() && !choices.may_lose_blocks {
+        return Err(RestartError::DropsChange { base: base.height });
+    }
     if !is_lossless {
         (sound, neighbours) = Default::default();
     }
@@ -226,6 +249,7 @@ pub fn assemble(
         held_by: eligible.iter().filter(|(it, _)| it.block == base).map(|(it, _)| it.key).collect(),
         old: (*old).clone(),
         is_lossless,
+        dropped,
         base,
         time,
         known_final_height,

@@ -17,7 +17,7 @@ use crate::chain::recovery::{Reads, Recovered, recover, run_candidate};
 use crate::chain::tree::Tree;
 use crate::producer::judge_disk;
 use crate::succession::Succession;
-use crate::{Config, Halt, Tip};
+use crate::{Config, Halt, Settings, Tip};
 
 /// What a card says.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -104,22 +104,28 @@ pub(super) fn handovers_in(state: &State) -> Result<Vec<Arc<Handover>>, Halt> {
 }
 
 /// The latest block that the disk holds whole: its confirmed one, or a later one that has a certificate.
-fn latest_held(recovered: &Recovered, lock: Option<&Arc<Certificate>>) -> Result<Tip, Halt> {
-    let Recovered { ledger, blocks, tree, .. } = recovered;
+fn latest_held(
+    recovered: &Recovered,
+    settings: &Settings,
+    lock: Option<&Arc<Certificate>>,
+) -> Result<Tip, Halt> {
+    let Recovered { tree, log_final, .. } = recovered;
     let mut latest = tree.trunk.confirmed().clone();
-    // A join will set this data aside, and a restore gives back only what a certificate makes final.
-    if recovered.log_final > latest.block.height {
-        return Ok(tree.trunk.finalized().clone());
-    }
-    for certificate in tree.best_confirmed.iter().chain(lock) {
-        let block = certificate.block;
-        if block.round > latest.block.round
-            && let Some(state) = run_candidate(ledger, blocks.log(), tree, block)?
-        {
-            latest = Tip { block, state, certificate: Some(certificate.clone()) };
+    let mut certificates = Vec::from_iter(lock.into_iter().chain(&tree.best_confirmed));
+    certificates.sort_by_key(|it| it.block.round);
+    certificates
+        .retain(|it| it.block.round > latest.block.round && *log_final <= latest.block.height);
+    for certificate in certificates.into_iter().rev() {
+        if let Some(state) = run_candidate(recovered, settings, certificate.block)? {
+            latest =
+                Tip { block: certificate.block, state, certificate: Some(certificate.clone()) };
+            break;
         }
     }
-    Ok(latest)
+    // A join will set this data aside, and a restore gives back only what a certificate makes final.
+    let lacks_later = *log_final > latest.block.height
+        || tree.best_confirmed.as_ref().is_some_and(|it| it.block.round > latest.block.round);
+    Ok(if lacks_later { tree.trunk.finalized().clone() } else { latest })
 }
 
 /// The blocks after the last final one, up to a `block` that is held.
@@ -148,7 +154,7 @@ pub fn card(config: &Config, disk: &Arc<dyn Disk>, now: Timestamp) -> Result<Car
     let judged = seat.map(|_| judge_disk(&config, disk, tree, committees, now)).transpose()?;
     let record = judged.as_ref().and_then(|it| it.record.as_ref());
     let soft_lock = record.and_then(|it| it.soft_lock());
-    let Tip { block, state, certificate } = latest_held(&recovered, soft_lock)?;
+    let Tip { block, state, certificate } = latest_held(&recovered, &config.settings, soft_lock)?;
     reads.check()?;
     let is_sound = judged.as_ref().is_some_and(|it| !matches!(it.trust, Trust::Old(_)))
         && record.is_some_and(|it| !it.is_unproven())
@@ -166,7 +172,12 @@ pub fn card(config: &Config, disk: &Arc<dyn Disk>, now: Timestamp) -> Result<Car
         finalized,
         unfinal: unfinal_branch(tree, block),
         anchor: hard_lock.filter(|it| it.round > finalized.round).unwrap_or(finalized),
-        known_final_height: recovered.log_final.max(finalized.height),
+        known_final_height: tree
+            .best_final
+            .iter()
+            .fold(recovered.log_final.max(finalized.height), |known, it| {
+                known.max(it.block.height)
+            }),
         lock: is_sound.then(|| soft_lock.map_or(Round::ZERO, |it| it.block.round)),
         marked_epoch: judged.as_ref().map_or(0, |it| it.votes.marked_epoch()),
         met: load_met(&**disk)?,

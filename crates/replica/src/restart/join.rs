@@ -1,5 +1,8 @@
 //! Taking a stopped node to another timeline, and checking at each start that its data belongs there.
 //!
+//! A join discards confirmed blocks only for a restart that has declared a loss. Such a block shows any other
+//! restart to be void, most often because the producers ran again after they had made their cards.
+//!
 //! The home names the timeline before the data changes. After a crash in between, the node either does not
 //! start or starts blank, and the join can be run again.
 
@@ -8,7 +11,7 @@ use std::sync::Arc;
 use marrowgate_disk::Disk;
 use marrowgate_store::trust::{SavedCard, begin_timeline, saved_card};
 use marrowgate_store::{Version, leave_timeline};
-use marrowgate_types::{BlockRef, Committee, Lineage, Timestamp};
+use marrowgate_types::{BlockRef, Committee, Height, Lineage, Timestamp};
 
 use super::card::handovers_in;
 use super::{LINEAGE_FILE, RestartError, SealedFile, follow};
@@ -62,8 +65,8 @@ pub struct Join {
     config: Config,
     now: Timestamp,
     has_card: bool,
-    /// Whether the data is yet to leave the timeline that it was on.
-    is_change: bool,
+    /// If the data is yet to leave the timeline that it was on, the last epoch that the two share.
+    leaves_after: Option<u64>,
     sets_aside: bool,
     shares_base: bool,
 }
@@ -78,6 +81,7 @@ impl Join {
     ) -> Result<Self, RestartError> {
         let restart = lineage.handovers().last().and_then(|it| it.restart());
         let restart = restart.ok_or(RestartError::NoRestart)?;
+        let base = restart.base.height;
         follow(config, lineage.handovers())?;
         if config.lineage.end_of(lineage.timeline()).is_some() {
             return Err(RestartError::Superseded(config.lineage.timeline()));
@@ -94,12 +98,19 @@ impl Join {
         let fork = lineage.fork_from(&own);
         // Until the home has joined, blocks of a later epoch than the base's are of the old timeline too.
         let is_beyond = |base: BlockRef| shown(&recovered).any(|it| it.round > base.round);
+        let shared = lineage.fork_from(&config.lineage).map_or(0, |it| it.round.epoch());
+        let leaves_after = is_change.then_some(shared);
         let config = Config { lineage, ..config.clone() };
         let sets_aside =
             check_fit(&config, &recovered).is_err() || is_change && fork.is_some_and(is_beyond);
+        if sets_aside && !config.lineage.declares_loss_since(&own) {
+            let heights = shown(&recovered).map(|it| it.height);
+            let held = heights.fold(recovered.tree.trunk.confirmed().block.height, Height::max);
+            return Err(RestartError::UndeclaredLoss { held, base });
+        }
         let holds = |base: BlockRef| recovered.blocks.log().hash(base.height) == Some(base.hash);
         let shares_base = fork.is_some_and(holds);
-        Ok(Self { config, now, has_card, is_change, sets_aside, shares_base })
+        Ok(Self { config, now, has_card, leaves_after, sets_aside, shares_base })
     }
 
     /// Whether the data holds blocks that the restart discards. The caller must then keep all of it as a
@@ -121,14 +132,12 @@ impl Join {
     /// Saves the timeline in `home`, and readies `disk`. It says whether the node is a producer that can
     /// vote without a recovery.
     pub fn finish(self, home: &dyn Disk, disk: &Arc<dyn Disk>) -> Result<bool, RestartError> {
-        let Self { config, now, has_card, is_change, .. } = self;
+        let Self { config, now, has_card, leaves_after, .. } = self;
         let log = BlockLog::open(disk, config.genesis.chain(), u64::MAX, 0).map_err(Halt::from)?.0;
         log.require(Version::TIMELINES).map_err(Halt::from)?;
         let saved = home.replace(LINEAGE_FILE, &config.lineage.to_file());
         saved.map_err(LogError::io(LINEAGE_FILE)).map_err(Halt::from)?;
-        if is_change {
-            leave_timeline(&**disk)?;
-        }
+        leaves_after.map_or(Ok(()), |epoch| leave_timeline(&**disk, epoch))?;
         let committees = committees_of(&config, &config.lineage);
         let (next, start) = (committees.latest(), config.start(now));
         let has_seat = next.id_of(config.key.address()).is_some();

@@ -65,6 +65,19 @@ pub enum RestartError {
          --may-lose-blocks"
     )]
     MayLoseBlocks { base: Height, sound: usize, needed: usize },
+    #[error(
+        "block {base} has decided a change that has yet to take effect, and a restart would drop it. To keep it, \
+         run the producers until `marrowgate chain show` has it in effect, and make the cards again. If they make \
+         no block final, add --may-lose-blocks, and propose the change again after the restart"
+    )]
+    DropsChange { base: Height },
+    #[error(
+        "this restart from block {base} declares no loss, but would discard confirmed blocks that this node \
+         holds, up to {held}. Nothing was changed. If producers have run since they made their cards, the restart \
+         is void: tell the other operators, make new cards, and assemble again. Only to give these blocks up, move \
+         the folder `data` aside, and join again"
+    )]
+    UndeclaredLoss { held: Height, base: Height },
     #[error("it is not a restart of this chain: {0}")]
     FalseRestart(#[from] BadHandover),
     #[error("it holds no restart")]

@@ -14,7 +14,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use self::stripes::{FEW_BYTES, Striping};
 use super::serve::BLOCKS_PER_REPLY;
 use super::{Around, Syncer};
-use crate::chain::tree::{Candidate, Gathering, Stage, Tree};
+use crate::chain::tree::{Candidate, Gathering, MAX_VOUCHED, Stage, Tree};
 use crate::peers::Link;
 use crate::sync::Pipes;
 use crate::{Header, HeldBatch, Message, Peer, Place, Request, Response};
@@ -193,7 +193,19 @@ impl Syncer {
         // A producer vouches only for blocks that are linked.
         let most_ahead = 2 * reach + around.chain.vouching_reach(&around.io);
         if !far.is_empty() && linked.0 < confirmed.0 + most_ahead {
-            wants.push(Want::Confirmed(linked.next()));
+            let onward = Want::Confirmed(linked.next());
+            wants.push(onward);
+            // A peer names its blocks from below only up to one that it has run and has a certificate of.
+            // Those that it has merely vouched for must be fetched from above.
+            let has_failed = self
+                .fetcher
+                .attempts
+                .get(&onward)
+                .is_some_and(|it| it.failures >= DOUBTFUL_FAILURES);
+            let vouched = far
+                .first()
+                .filter(|it| has_failed && it.0.0 <= linked.0 + reach + MAX_VOUCHED as u64);
+            wants.extend(vouched.map(|&(height, hash)| Want::Block(height, hash)));
         }
         wants
     }

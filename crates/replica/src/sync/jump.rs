@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use marrowgate_store::{Checkpoint, CheckpointList, Version};
-use marrowgate_types::{BlockRef, Height};
+use marrowgate_types::{BlockRef, Certificate, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Around, Syncer};
@@ -251,8 +251,14 @@ impl Syncer {
             Progress::Fetching(Box::new(Download::new(target.clone(), around.io.uptime_ms)));
         let (disk, store) = (around.disk.clone(), around.chain.ledger.store().clone());
         let above = around.chain.confirmed().block.height;
+        let (committees, has_signatures) = (around.io.committees.clone(), around.config.sign_votes);
+        // Release 0.6.0 kept the target when its node joined another timeline.
+        let is_of_use = move |it: &Certificate| {
+            let holds = |voters| !has_signatures || it.verify_final(voters).is_ok();
+            it.block.height > above && committees.voters(it).is_ok_and(holds)
+        };
         let begin = move || {
-            let target = target.or_unfinished(&*disk, above)?;
+            let target = target.or_unfinished(&*disk, is_of_use)?;
             store.make_room_for_sync(target.bytes)?;
             Ok((store.sync(target.certificate.block.state_root), target))
         };

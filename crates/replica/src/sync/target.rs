@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, Format, load_record, save_record};
-use marrowgate_types::{Certificate, Height, encode};
+use marrowgate_types::{Certificate, encode};
 
 use crate::Halt;
 
@@ -20,12 +20,16 @@ pub(crate) struct Target {
 }
 
 impl Target {
-    /// The target of a sync that was cut short, if it is still `above` this height. Otherwise this
+    /// The target of a sync that was cut short, if its certificate `is_of_use`. Otherwise this
     /// one, which is then saved. Losing the file costs only time.
-    pub(crate) fn or_unfinished(self, disk: &dyn Disk, above: Height) -> Result<Self, Halt> {
+    pub(crate) fn or_unfinished(
+        self,
+        disk: &dyn Disk,
+        is_of_use: impl Fn(&Certificate) -> bool,
+    ) -> Result<Self, Halt> {
         let saved = load_record(disk, NAME, FORMAT).ok().flatten();
         let saved = saved.and_then(|bytes| borsh::from_slice::<Self>(&bytes).ok());
-        match saved.filter(|saved| saved.certificate.block.height > above) {
+        match saved.filter(|saved| is_of_use(&saved.certificate)) {
             Some(saved) => Ok(saved),
             None => self.save(disk).map(|()| self),
         }

@@ -253,7 +253,7 @@ impl Audit {
     }
 
     /// Whether there are as many of those as two majorities have in common.
-    fn may_fork(&self) -> bool {
+    pub(crate) fn may_fork(&self) -> bool {
         // Majorities of two committees in a row may have just one in common.
         let moves = [Seen::SeatAdded, Seen::SeatRemoved, Seen::Restart];
         let have_seats_moved = self.seats_change

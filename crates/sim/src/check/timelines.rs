@@ -2,7 +2,7 @@
 //!
 //! The operators tell the checkers this. Nothing here asks a node which timeline it is on.
 
-use marrowgate_types::{BlockHash, BlockRef, Committee, Epoch, Height};
+use marrowgate_types::{BlockHash, BlockRef, Change, Committee, Epoch, Height};
 
 use super::chain::{Chain, Known};
 use super::{Audit, Checked, demand};
@@ -163,6 +163,18 @@ impl Audit {
 
     pub(crate) fn has_made_a_block(&self) -> bool {
         self.chain.timelines[self.chain.standing].has_made_a_block()
+    }
+
+    /// Whether a restart on the way to a `timeline` was chosen although it may lose blocks.
+    pub(crate) fn has_declared_a_loss(&self, timeline: usize) -> bool {
+        let Timeline { is_lossless, ends, .. } = self.chain.timelines[timeline];
+        timeline > 0 && (!is_lossless || self.has_declared_a_loss(ends))
+    }
+
+    /// The change that a known block has decided on, and whose epoch has yet to begin.
+    pub(crate) fn decided_in(&self, block: BlockRef) -> Option<Change> {
+        let state = &self.chain.get(block.hash)?.state;
+        Some(state.decision(state.epoch().number + 1).expect("memory does not fail")?.change)
     }
 
     /// Demands that the standing timeline inherits this final block.

@@ -29,8 +29,11 @@ pub use self::processor::Processor;
 pub use self::restart::Joined;
 pub(crate) use self::restart::restore;
 pub use self::wire::{Tamper, Weather};
+use crate::check::demand;
 use crate::{Audit, Checked, Seen, Setup, key};
 
+/// Twice as many blocks as a node keeps in memory, and as many as it asks for by their hashes.
+pub(crate) const FAR_BLOCKS: u64 = 32;
 /// How often producers try to link to those that they lack.
 const REDIAL_MS: u64 = 100;
 /// How often a running node syncs its marks.
@@ -356,7 +359,10 @@ impl Cluster {
             }
             Action::Disconnect { peer, .. } => self.unlink(at, self.identity(peer)),
             Action::Pace { peer, pace } => self.pace(at, self.identity(peer), pace),
-            Action::Run(job) => self.enqueue(at, job),
+            Action::Run(job) => {
+                self.check_window(at, job.kind())?;
+                self.enqueue(at, job);
+            }
             Action::Answer { ticket, verdicts, .. } => {
                 let ids = self.asked.remove(&ticket).expect("a ticket is answered once");
                 // What a node has stored without a second holder must become final all the same.
@@ -375,6 +381,23 @@ impl Cluster {
         Ok(())
     }
 
+    /// A node that catches up may keep only a window of blocks in memory.
+    fn check_window(&mut self, at: usize, job: JobKind) -> Checked {
+        if !matches!(job, JobKind::Execute | JobKind::Commit) {
+            return Ok(());
+        }
+        let (node, last_final) = (&mut self.nodes[at], self.audit.finalized().height);
+        let own = node.replica.as_ref().map(|it| it.view().confirmed.block.height);
+        let is_far = own.is_some_and(|it| it.0 + FAR_BLOCKS < last_final.0);
+        node.uncommitted = if is_far && job == JobKind::Execute { node.uncommitted + 1 } else { 0 };
+        demand!(
+            node.uncommitted <= FAR_BLOCKS,
+            Progress,
+            "node {at} runs block after block, and commits none"
+        );
+        Ok(())
+    }
+
     /// A queue runs its jobs in order. A result may be held back, since on a real node the world
     /// moves on between a job's last write and the replica's hearing of it.
     fn enqueue(&mut self, at: usize, job: Job) {
@@ -387,6 +410,7 @@ impl Cluster {
         let run_ms = self.now_ms.max(*free_ms)
             + busy_ms
             + starved_ms
+            + if job.kind() == JobKind::Execute { node.lag_ms } else { 0 }
             + self.random.random_range(0..=node.job_ms);
         let held = self.random.random_ratio(1, 8);
         let done_ms = run_ms + if held { self.random.random_range(1..=1 + node.job_ms) } else { 0 };

@@ -50,6 +50,8 @@ pub struct Node {
     pub skew_ms: i64,
     /// The longest that a job takes.
     pub job_ms: u64,
+    /// What the running of each block takes on top of that.
+    pub lag_ms: u64,
     /// What each sync of a file adds to its job.
     pub sync_ms: u64,
     /// Its connection to the network.
@@ -85,6 +87,8 @@ pub struct Node {
     pub(super) vote_checks: Checks,
     pub(super) votes: VecDeque<Delivery>,
     pub(super) starts: u64,
+    /// The blocks that it has run far below the last final one, since its last commit.
+    pub(super) uncommitted: u64,
     /// What has come due while it is paused.
     pub(super) backlog: Option<Vec<Step>>,
     pub(super) deadline_ms: u64,
@@ -137,6 +141,8 @@ impl Node {
             sync_ms: 0,
             line: Line::default(),
             processor: Processor::default(),
+            lag_ms: 0,
+            uncommitted: 0,
             lie: None,
             has_lied: false,
             sent_bytes: 0,
@@ -164,7 +170,13 @@ impl Node {
 
     fn mark_place(&self) -> Option<MarkPlace> {
         let (disk, name) = (Arc::new(self.marks.clone()?), MARK.into());
-        Some(MarkPlace { disk, name, earlier_names: Vec::new(), is_outside_home: true })
+        Some(MarkPlace {
+            disk,
+            name,
+            earlier_names: Vec::new(),
+            is_outside_home: true,
+            is_expected: false,
+        })
     }
 
     pub(crate) fn sync_marks(&self) {
@@ -193,6 +205,7 @@ impl Cluster {
         assert!(node.replica.is_none(), "node {at} is already running");
         tracing::info!("starting");
         node.starts += 1;
+        node.uncommitted = 0;
         (node.halt, node.deadline_ms, node.stirred) = (None, self.now_ms, false);
         (node.queues_free_ms, node.queues_synced_ms) = Default::default();
         node.updates.iter_mut().for_each(Vec::clear);

@@ -8,6 +8,7 @@ use marrowgate_archive::backup::{self, Flaw, Restore, Restored, Source};
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::Config;
 use marrowgate_replica::restart::{self, Assembled, Card, Choices, Join, RestartError};
+use marrowgate_store::scope_of;
 use marrowgate_types::{Lineage, Timeline};
 use rand::RngExt;
 
@@ -77,7 +78,7 @@ impl Cluster {
     }
 
     /// The checkers number the timelines in the order in which they were assembled.
-    fn number_of(&self, timeline: Timeline) -> usize {
+    pub(crate) fn number_of(&self, timeline: Timeline) -> usize {
         let position = self.lineages.iter().position(|it| it.timeline() == timeline);
         position.expect("it was assembled here")
     }
@@ -93,6 +94,12 @@ impl Cluster {
         let _span = self.span(at);
         self.kill(at);
         let (config, now) = (self.nodes[at].configured(self.random.random()), self.clock(at).wall);
+        let names = self.nodes[at].disk.list().unwrap_or_default();
+        let unclassed = Vec::from_iter(names.iter().filter(|it| scope_of(it).is_none()));
+        assert!(
+            unclassed.is_empty(),
+            "say in store/src/files.rs whether these outlast a join: {unclassed:?}"
+        );
         let join = Join::plan(&config, &shared(&self.nodes[at].disk), lineage.clone(), now)?;
         let aside = join.sets_aside().then(|| self.nodes[at].disk.snapshot());
         if let Some(old) = &aside {

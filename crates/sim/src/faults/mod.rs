@@ -186,6 +186,7 @@ impl Run {
                 cluster.resume(at);
                 let skew_ms = cluster.random.random_range(-GOOD_CLOCK_MS..=GOOD_CLOCK_MS);
                 (cluster.nodes[at].job_ms, cluster.nodes[at].skew_ms) = (1, skew_ms);
+                cluster.nodes[at].lag_ms = 0;
             }
             Repair::Restart(at) => {
                 // What could not be read is read again only at a start.

@@ -132,6 +132,11 @@ impl Story {
     }
 
     pub(super) fn strike(&mut self) -> Checked {
+        if let Some(at) = self.laggard.take()
+            && self.random.random_ratio(1, 3)
+        {
+            return self.spare_only(at);
+        }
         use Disaster::{LostSite, Majority, Minority, PowerCut};
         let disaster = pick(&mut self.random, &[PowerCut, Minority, Majority, Majority, LostSite]);
         let (committee, size) = (self.run.cluster.seated(), self.run.size());
@@ -176,6 +181,19 @@ impl Story {
             self.absent = committee.ids().map(ProducerId::index).sample(&mut self.random, spare);
         }
         Ok(())
+    }
+
+    /// The power fails, and every other home is lost with all recent backups.
+    fn spare_only(&mut self, spared: usize) -> Checked {
+        self.run.repair_all()?;
+        self.run.cluster.cut_power(spared);
+        self.switch_off(spared);
+        for node in &mut self.run.cluster.nodes {
+            node.bucket.iter_mut().for_each(|it| *it = Bucket::default());
+        }
+        (0..self.run.size())
+            .filter(|&at| at != spared)
+            .try_for_each(|at| self.suffer(at, Loss::Home))
     }
 
     fn draw_loss(&mut self) -> Loss {

@@ -19,16 +19,17 @@ mod site;
 
 use std::collections::BTreeSet;
 
-use marrowgate_types::Rules;
+use marrowgate_types::{ProducerId, Rules};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::disasters::Backup;
 use crate::changes::FAULTS;
+use crate::cluster::FAR_BLOCKS;
 use crate::faults::{Fault, Repair};
 use crate::setup::pick;
-use crate::{Checked, Report, Run, Seen, Setup};
+use crate::{Checked, FIRST_SEED_WITH_LAGGARDS, Report, Run, Seen, Setup};
 
 /// A mistake of the operators.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,6 +49,8 @@ enum Slip {
     ReusesFile,
     /// The power fails in a card or a join, which is then run again.
     PullsThePlug,
+    /// A supervisor starts every node again while the cards are collected. Only later seeds draw it.
+    RunsAfterCards,
 }
 
 impl Slip {
@@ -71,7 +74,12 @@ struct Story {
     /// The slips that these operators are prone to.
     slips: Vec<(Slip, Seen)>,
     has_slipped: bool,
+    has_ever_slipped: bool,
     has_lost_data: bool,
+    /// Whether the next restart's cards are made at once, as the final heights seem to agree.
+    is_hasty: bool,
+    /// The producer that is far behind, until the disaster has struck.
+    laggard: Option<usize>,
     /// Whether followers give cards too, since the base once had none of the signers as a producer.
     asks_everyone: bool,
     /// Every backup that was made by hand, and the buckets that are no longer written.
@@ -87,8 +95,10 @@ struct Story {
 impl Run {
     pub(crate) fn of_story_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let founders =
-            producers.unwrap_or_else(|| pick(&mut random, &[1, 1, 2, 3, 3, 4, 4, 4, 5, 6]));
+        let has_laggards = seed >= FIRST_SEED_WITH_LAGGARDS;
+        let sizes =
+            if has_laggards { &[3, 4, 4, 5, 5, 6][..] } else { &[1, 1, 2, 3, 3, 4, 4, 4, 5, 6] };
+        let founders = producers.unwrap_or_else(|| pick(&mut random, sizes));
         let mut setup = Setup::draw_changing(&mut random, Some(founders));
         // Only real signatures show whether a vote names its timeline.
         setup.signer = random.random_ratio(1, 8).then(|| crate::setup::address("client", 0));
@@ -96,13 +106,23 @@ impl Run {
         if random.random_ratio(1, 4) {
             setup.rules = Rules::FIFTH;
         }
+        // A producer logs no further ahead than a state sync would skip.
+        if has_laggards {
+            setup.settings.sync_gap_blocks = 1_000;
+        }
         let mut story = Story::new(setup, random)?;
         let slips = if story.random.random() { story.random.random_range(1..=5) } else { 0 };
         story.slips = Slip::ALL.sample(&mut story.random, slips).copied().collect();
+        if has_laggards && story.random.random_ratio(1, 3) {
+            story.slips.push((Slip::RunsAfterCards, Seen::RunAfterCards));
+        }
         tracing::info!(faults = ?story.faults, slips = ?story.slips, rules = %story.run.cluster.setup.rules);
         story.give_buckets();
         for _ in 0..story.random.random_range(1..=3) {
             story.live()?;
+            if has_laggards && story.random.random_ratio(2, 3) {
+                story.let_one_lag()?;
+            }
             story.strike()?;
             story.recover()?;
             if story.run.cluster.audit.counts[Seen::LossyRestart] > 0 || story.has_lost_data {
@@ -123,7 +143,10 @@ impl Story {
             faults: FAULTS.sample(&mut random, kinds).copied().collect(),
             slips: Vec::new(),
             has_slipped: false,
+            has_ever_slipped: false,
             has_lost_data: false,
+            is_hasty: false,
+            laggard: None,
             asks_everyone: false,
             shelf: Vec::new(),
             snapshots: vec![Vec::new(); run.size()],
@@ -148,6 +171,7 @@ impl Story {
         let prone = self.slips.iter().find(|it| it.0 == slip).map(|it| it.1);
         let seen = prone.filter(|_| self.random.random());
         self.has_slipped |= seen.is_some();
+        self.has_ever_slipped |= seen.is_some();
         seen.inspect(|&it| self.count(it)).is_some()
     }
 
@@ -170,6 +194,23 @@ impl Story {
         self.needs_join.remove(&at);
         self.run.cluster.nodes[at].is_off = false;
         self.run.repair(Repair::Restart(at))
+    }
+
+    /// A producer goes on logging blocks and voting for them, but takes long to run each.
+    fn let_one_lag(&mut self) -> Checked {
+        self.run.repair_all()?;
+        let seats = self.run.cluster.seated().ids().map(ProducerId::index).collect::<Vec<_>>();
+        let at = pick(&mut self.random, &seats);
+        self.run.cluster.nodes[at].lag_ms = 10 * self.run.cluster.slot_ms();
+        self.run.pass_slots(self.random.random_range(20..70))?;
+        self.fill_buckets();
+        let cluster = &self.run.cluster;
+        let own = cluster.nodes[at].replica.as_ref().map(|it| it.view().confirmed.block.height);
+        if own.is_some_and(|it| it.0 + FAR_BLOCKS < cluster.audit.confirmed_height().0) {
+            self.count(Seen::Laggard);
+            (self.laggard, self.is_hasty) = (Some(at), self.random.random());
+        }
+        Ok(())
     }
 
     /// Ordinary life: traffic, changes, backups, nodes that sleep, and absent ones that come back as they are.

@@ -1,16 +1,17 @@
 //! Steps 2 to 4 of a restart: card, assemble and join, with what can go wrong in each.
 
+use marrowgate_disk::MemDisk;
 use marrowgate_replica::restart::{Assembled, Card, Choices, RestartError};
-use marrowgate_types::{BlockRef, Lineage};
+use marrowgate_types::{BlockRef, Change, Lineage, ProducerId};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::disasters::Backup;
 use super::{Slip, Story};
 use crate::check::{demand, violation};
-use crate::cluster::restore;
+use crate::cluster::{FAR_BLOCKS, restore};
 use crate::faults::Repair;
-use crate::{Checked, Seen, Violation};
+use crate::{Checked, Cluster, Seen, Violation};
 
 fn refused(step: &str) -> impl Fn(RestartError) -> Violation {
     move |error| violation!(Runbook, "{step} is refused: {error}")
@@ -20,9 +21,19 @@ impl Story {
     /// A restart among the nodes that run, which must keep the final block `kept`. It says whether they
     /// include any producer of the base, without which there can be none.
     pub(super) fn restart(&mut self, kept: Option<BlockRef>) -> Checked<bool> {
-        let running = self.running();
-        let (cards, is_sound) = self.gather_cards(&running)?;
-        let Some((assembled, choices)) = self.assemble(&cards, is_sound)? else { return Ok(false) };
+        self.restart_among(self.running(), kept)
+    }
+
+    fn restart_among(&mut self, running: Vec<usize>, kept: Option<BlockRef>) -> Checked<bool> {
+        let (old, slips) = (self.run.cluster.audit.standing(), self.slips.clone());
+        let (cards, signers) = self.gather_cards(&running)?;
+        if self.slips(Slip::RunsAfterCards) {
+            running.iter().try_for_each(|&at| self.switch_on(at))?;
+            self.run.pass_slots(self.random.random_range(1..12))?;
+            running.iter().for_each(|&at| self.switch_off(at));
+        }
+        let Some((assembled, choices)) = self.assemble(&cards, &signers)? else { return Ok(false) };
+        self.check_change(&assembled, &choices, &cards)?;
         let mut files = vec![assembled.lineage.clone()];
         if assembled.next.size() > 1 && self.slips(Slip::AssemblesTwice) {
             let mut rival = Choices { may_lose_blocks: self.random.random(), ..choices.clone() };
@@ -33,7 +44,7 @@ impl Story {
         let audit = &mut self.run.cluster.audit;
         kept.into_iter().try_for_each(|block| audit.demand_kept(block))?;
 
-        let mut order = running;
+        let mut order = running.clone();
         order.shuffle(&mut self.random);
         for at in order {
             if self.slips(Slip::StartsAfterCard) {
@@ -50,13 +61,45 @@ impl Story {
             if is_forgotten || file != assembled.lineage {
                 self.absent.push(at);
             }
-            if !is_forgotten {
-                self.join(at, &file)?;
+            if !is_forgotten && !self.join(at, &file)? {
+                if self.run.cluster.audit.has_made_a_block() || file != assembled.lineage {
+                    self.move_aside_and_join(at, &file)?;
+                } else {
+                    // The restart is void, so all make new cards, and take more care.
+                    self.count(Seen::VoidRestart);
+                    self.run.cluster.audit.let_stand(old);
+                    self.absent.retain(|it| !running.contains(it));
+                    self.slips.clear();
+                    let is_done = self.restart_among(running, None);
+                    self.slips = slips;
+                    return is_done;
+                }
             }
             self.switch_on(at)?;
             self.dawdle()?;
         }
         Ok(true)
+    }
+
+    /// A change that the base has decided is carried out, or else its loss is declared.
+    fn check_change(
+        &mut self,
+        assembled: &Assembled,
+        choices: &Choices,
+        cards: &[Card],
+    ) -> Checked {
+        let Assembled { base, next, dropped, .. } = assembled;
+        let holders = cards.iter().map(|it| &it.holdings).filter(|it| it.block == *base);
+        let unrun = holders.map(|it| base.height.0 - it.finalized.height.0).min();
+        if unrun > Some(FAR_BLOCKS) {
+            self.count(Seen::BaseOfLaggard);
+        }
+        let Some(change) = self.run.cluster.audit.decided_in(*base) else { return Ok(()) };
+        let is_kept = matches!(change, Change::RemoveProducer(key) if next.id_of(key).is_none());
+        let is_declared = choices.may_lose_blocks && dropped.as_ref() == Some(&change);
+        demand!(is_kept || is_declared, Lossless, "a restart silently drops {change:?}");
+        self.count(if is_kept { Seen::KeptRemoval } else { Seen::DroppedChange });
+        Ok(())
     }
 
     fn dawdle(&mut self) -> Checked {
@@ -82,8 +125,8 @@ impl Story {
         command(self)
     }
 
-    /// Stops the producers one by one. Also says whether their disks are truly those of a sound majority.
-    fn gather_cards(&mut self, running: &[usize]) -> Checked<(Vec<Card>, bool)> {
+    /// Stops the producers one by one. Also lists them, if their disks are truly those of a sound majority.
+    fn gather_cards(&mut self, running: &[usize]) -> Checked<(Vec<Card>, Vec<usize>)> {
         let (mut order, mut cards) = (running.to_vec(), Vec::new());
         order.shuffle(&mut self.random);
         let (asks_followers, mut signers) =
@@ -109,7 +152,8 @@ impl Story {
         }
         let is_sound =
             self.is_sound_majority(&signers) && self.run.cluster.audit.has_made_a_block();
-        Ok((cards, is_sound))
+        signers.retain(|&at| is_sound && self.run.cluster.audit.has_voted_again(at));
+        Ok((cards, signers))
     }
 
     /// Whether a node has a seat in any block that the operators know, or takes itself for a producer.
@@ -126,10 +170,24 @@ impl Story {
     fn assemble(
         &mut self,
         cards: &[Card],
-        is_sound: bool,
+        sound: &[usize],
     ) -> Checked<Option<(Assembled, Choices)>> {
         let mut choices = Choices::default();
         let (standing, size) = (self.run.cluster.standing().timeline(), self.run.size());
+        // The card of a producer whose removal is decided does not count, since that one does not stay.
+        let Cluster { audit, nodes, .. } = &self.run.cluster;
+        let stays = |&at: &usize| {
+            let removal = Some(Change::RemoveProducer(nodes[at].config.key.address()));
+            let latest = cards.iter().map(|it| &it.holdings).max_by_key(|it| it.block.round);
+            latest.is_none_or(|it| it.decided != removal)
+        };
+        let staying = Vec::from_iter(sound.iter().copied().filter(stays));
+        let is_sound = !sound.is_empty()
+            && (staying == sound
+                || audit.committees_at_work().iter().all(|it| {
+                    staying.iter().filter(|&&at| it.has(ProducerId(at as u16))).count()
+                        >= it.majority()
+                }));
         loop {
             let cluster = &mut self.run.cluster;
             match cluster.assemble(cards, &choices) {
@@ -157,6 +215,9 @@ impl Story {
                 {
                     choices.may_lose_blocks = true;
                 }
+                Err(RestartError::DropsChange { .. }) if !choices.may_lose_blocks => {
+                    choices.may_lose_blocks = true;
+                }
                 Err(RestartError::NobodyStays | RestartError::NoBlock(_)) if cards.len() < size => {
                     self.asks_everyone = true;
                     return Ok(None);
@@ -166,8 +227,9 @@ impl Story {
         }
     }
 
-    /// Has a node join. Whatever final block it then lacks must lie in the backup that the join has made.
-    fn join(&mut self, at: usize, file: &Lineage) -> Checked {
+    /// Has a node join, unless that would discard blocks whose loss nobody has declared. Whatever final block
+    /// it then lacks must lie in the backup that the join has made.
+    fn join(&mut self, at: usize, file: &Lineage) -> Checked<bool> {
         self.switch_off(at);
         let (node, audit) = (&self.run.cluster.nodes[at], &self.run.cluster.audit);
         let (config, timeline, held) =
@@ -176,15 +238,25 @@ impl Story {
         let mut join = |story: &mut Self| {
             story.run.cluster.join(at, file).map(|joined| aside = joined.aside.or(aside.take()))
         };
-        match self.despite_a_crash(at, &mut join) {
+        let joined = match self.despite_a_crash(at, &mut join) {
             Err(RestartError::MarkGone) => self.run.cluster.card(at).and_then(|_| join(self)),
             joined => joined,
+        };
+        let cluster = &self.run.cluster;
+        let is_excused = self.has_ever_slipped || cluster.audit.may_fork();
+        if is_excused && matches!(joined, Err(RestartError::UndeclaredLoss { .. })) {
+            return Ok(false);
         }
-        .map_err(refused("a join"))?;
+        joined.map_err(refused("a join"))?;
+        demand!(
+            aside.is_none()
+                || cluster.audit.has_declared_a_loss(cluster.number_of(file.timeline())),
+            Lossless,
+            "the join of node {at} discards blocks, and no restart has declared a loss"
+        );
         self.needs_join.remove(&at);
-        let (Some(disk), Some(held)) = (aside, held) else { return Ok(()) };
-        let restored =
-            restore(&config, &marrowgate_disk::MemDisk::new(), &disk).map(|it| it.final_height);
+        let (Some(disk), Some(held)) = (aside, held) else { return Ok(true) };
+        let restored = restore(&config, &MemDisk::new(), &disk).map(|it| it.final_height);
         demand!(
             restored.as_ref().is_ok_and(|&it| it >= held.height),
             Kept,
@@ -192,6 +264,15 @@ impl Story {
             held.height
         );
         self.shelf.push(Backup { disk, timeline, block: held });
+        Ok(true)
+    }
+
+    /// The operator gives up the blocks for which a join was refused.
+    fn move_aside_and_join(&mut self, at: usize, file: &Lineage) -> Checked {
+        self.count(Seen::MovedAside);
+        self.run.cluster.replace_disk(at, MemDisk::new());
+        self.has_lost_data = true;
+        demand!(self.join(at, file)?, Runbook, "a join is refused on an empty disk");
         Ok(())
     }
 
@@ -211,6 +292,6 @@ impl Story {
             file = older.clone();
             self.absent.push(at);
         }
-        self.join(at, &file)
+        if self.join(at, &file)? { Ok(()) } else { self.move_aside_and_join(at, &file) }
     }
 }

@@ -48,6 +48,13 @@ impl Story {
             let forgotten = self.present().into_iter().choose(&mut self.random);
             self.absent.extend(forgotten);
         }
+        if self.is_hasty {
+            for at in self.present() {
+                self.bring_to_standing_timeline(at)?;
+                self.switch_on(at)?;
+            }
+            return self.restart_until_it_runs();
+        }
         self.start_all()?;
         self.demand_resumption()?;
         if self.makes_final_blocks()? {
@@ -238,7 +245,8 @@ impl Story {
         let slips = self.slips.clone();
         loop {
             self.has_slipped = false;
-            let kept = self.await_agreement()?;
+            let is_hasty = std::mem::take(&mut self.is_hasty);
+            let kept = if is_hasty { None } else { self.await_agreement()? };
             if self.restart(kept)? {
                 let has_slipped = self.has_slipped;
                 let ms =

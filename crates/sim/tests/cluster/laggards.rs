@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use marrowgate_consensus::{self as consensus, leader};
-use marrowgate_disk::MemDisk;
+use marrowgate_disk::{Format, MemDisk, RecordReader, Scanned};
+use marrowgate_replica::restart::RestartError;
 use marrowgate_replica::{Condition, Event, Halt, HeldBatch, Message, Peer, Response, Update};
 use marrowgate_sim::{Checker, Processor, Setup};
 use marrowgate_types::{
@@ -22,6 +23,8 @@ use crate::net::{Net, SLOT_MS};
 const LAGGARD: usize = 4;
 const MAX_LAG_BLOCKS: u64 = 256;
 const VOUCHED_BLOCKS: u64 = 24;
+/// The first byte of such a record in the block log.
+const CERTIFICATE_AHEAD: u8 = 9;
 const TRANSFER_UNITS: u64 = 43;
 
 fn five_of_seven(tune: impl Fn(&mut Setup)) -> Net {
@@ -192,6 +195,73 @@ fn a_laggard_that_loses_power_comes_back_with_its_locks() {
     net.start(LAGGARD);
     net.pay_when_ready(LAGGARD);
     net.until_paid(ALICE, 2);
+}
+
+/// The others are down, so it hears of no certificate. Each block must be final as soon as it has run.
+#[test]
+fn a_laggard_that_is_started_again_commits_each_block_as_it_runs_it() {
+    let mut net = five_of_seven(|_| {});
+    let height = hold_up(&mut net, 600);
+    net.run_slots(99);
+    (0..=LAGGARD).for_each(|at| net.cut_power(at));
+    net.nodes[LAGGARD].lag_ms = SLOT_MS;
+    net.start(LAGGARD);
+    net.run_slots(50);
+    let run = net.final_height(LAGGARD) - height;
+    assert!((45..=50).contains(&run), "{run}");
+}
+
+/// It has logged no certificates, as a laggard of 0.6.0 has not, or has fetched its blocks without any.
+fn without_certificates() -> (Net, u64) {
+    let mut net = five_of_seven(|_| {});
+    let height = hold_up(&mut net, 600);
+    net.run_slots(99);
+    (0..=LAGGARD).for_each(|at| net.cut_power(at));
+    let (disk, mut spoilt) = (&net.nodes[LAGGARD].disk, 0);
+    for name in net.files(LAGGARD, "blocks-") {
+        let format = Format { magic: *b"MGBL", version: Rules::CURRENT.number().into() };
+        let spoil = |record: Scanned<'_>| {
+            if let Scanned::Record(at, [CERTIFICATE_AHEAD, ..]) = record {
+                disk.spoil(&name, at.offset + at.stored_bytes() / 2);
+                spoilt += 1;
+            }
+        };
+        RecordReader::open(disk, &name, format).unwrap().scan(spoil).unwrap();
+    }
+    assert!(spoilt > 90, "{spoilt}");
+    (net, height)
+}
+
+#[test]
+fn a_laggard_that_has_only_its_locks_commits_a_window_at_a_time() {
+    let (mut net, height) = without_certificates();
+    net.nodes[LAGGARD].lag_ms = SLOT_MS;
+    net.start(LAGGARD);
+    net.run_slots(50);
+    let run = net.confirmed_height(LAGGARD) - height;
+    assert!((32..=50).contains(&run), "{run}");
+}
+
+#[test]
+fn a_restart_goes_on_from_a_block_far_beyond_any_that_has_run() {
+    let (mut net, height) = without_certificates();
+    (0..LAGGARD).for_each(|at| net.replace_disk(at, MemDisk::new()));
+    let assembled = net.restart(&[0, 1, 2, 3, 4, 5, 6], true).unwrap();
+    assert_eq!(assembled.base.height.0, height + 100);
+    (0..7).for_each(|at| net.start(at));
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn a_laggard_refuses_a_lossless_restart_from_before_the_blocks_that_it_has_vouched_for() {
+    let mut net = five_of_seven(|_| {});
+    let cards = Vec::from_iter((0..=LAGGARD).map(|at| net.card(at).unwrap()));
+    (0..=LAGGARD).for_each(|at| net.start(at));
+    net.nodes[LAGGARD].lag_ms = 600 * SLOT_MS;
+    net.run_slots(VOUCHED_BLOCKS);
+    let void = net.assemble(&cards, &Default::default()).unwrap();
+    assert!(net.confirmed_height(LAGGARD) <= void.base.height.0);
+    assert!(matches!(net.join(LAGGARD, &void.lineage), Err(RestartError::UndeclaredLoss { .. })));
 }
 
 #[test]

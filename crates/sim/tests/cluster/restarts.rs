@@ -139,20 +139,69 @@ fn a_lossless_restart_makes_no_block_until_a_majority_of_the_old_committee_has_j
     net.run_slots(40);
     assert!(net.confirmed_height(2) > restart.base.height.0 + 10);
     assert_eq!(net.view(0).hindrance, Some(Hindrance::Unopened { joined: 2, needed: 3 }));
-    // Its start has voided its card.
+    assert!(matches!(net.join(2, &restart.lineage), Err(RestartError::UndeclaredLoss { .. })));
+    // Its operator gives the later blocks up, which does not bring its card back.
+    net.replace_disk(2, MemDisk::new());
     assert!(!join_and_start(&mut net, 2, &restart.lineage));
     net.run_slots(40);
     assert_eq!(net.audit.confirmed_height(), restart.base.height);
 }
 
+/// The change becomes final, and its epoch gets no block.
+fn decide_and_hold_back(net: &mut Net, change: &Change) {
+    crate::handovers::hold_back_the_next_epoch(net);
+    net.approve(change, 0);
+    net.until("it is final", 60_000, |net| net.replica(0).committees().latest().epoch() == 1);
+    net.run_slots(4);
+}
+
+#[test]
+fn a_restart_carries_out_a_decided_removal_unless_nobody_else_stays() {
+    let mut net = net(5, 0);
+    let removal = net.unseat(4);
+    decide_and_hold_back(&mut net, &removal);
+    let all = cards(&mut net, 0..5);
+    let restart = net.assemble(&all, &Choices::default()).unwrap();
+    assert!(restart.is_lossless && restart.dropped.is_none());
+    assert_eq!(restart.next.ids().map(|it| it.0).collect::<Vec<_>>(), [0, 1, 2, 3]);
+    let alone = Choices { may_lose_blocks: true, ..without(&net, &[0, 1, 2, 3]) };
+    assert_eq!(net.assemble(&all[4..], &alone).unwrap().dropped, Some(removal));
+}
+
+#[test]
+fn a_restart_drops_another_decided_change_only_if_that_is_declared() {
+    let (mut net, change) = (net(4, 0), Change::Steward(ALICE));
+    decide_and_hold_back(&mut net, &change);
+    let all = cards(&mut net, 0..4);
+    let refusal = net.assemble(&all, &Choices::default());
+    assert!(matches!(refusal, Err(RestartError::DropsChange { .. })), "{refusal:?}");
+    let restart = net.assemble(&all, &MAY_LOSE).unwrap();
+    assert_eq!((restart.is_lossless, restart.dropped), (true, Some(change)));
+}
+
+#[test]
+fn a_lossless_restart_is_refused_by_nodes_that_ran_after_the_cards_and_a_second_keeps_their_blocks()
+{
+    let mut net = net(4, 1);
+    let early = cards(&mut net, 0..4);
+    (0..4).for_each(|at| net.start(at));
+    net.pay_when_ready(0);
+    (0..5).for_each(|at| net.kill(at));
+    let void = net.assemble(&early, &Choices::default()).unwrap().lineage;
+    for at in 0..5 {
+        assert!(matches!(net.join(at, &void), Err(RestartError::UndeclaredLoss { .. })));
+    }
+    assert!(net.restart(&[0, 1, 2, 3], false).unwrap().is_lossless);
+    (0..4).for_each(|at| net.start(at));
+    net.until("blocks are made", 60_000, |net| net.view(0).ready);
+    assert_eq!(net.view(0).finalized.state.balance(ALICE).unwrap().0, 1);
+}
+
 #[test]
 fn in_the_middle_of_a_change_a_lossless_restart_needs_a_majority_of_both_committees() {
     let mut net = net(5, 0);
-    crate::handovers::hold_back_the_next_epoch(&mut net);
     let removal = net.unseat(4);
-    net.approve(&removal, 0);
-    net.until("it is final", 60_000, |net| net.replica(0).committees().latest().epoch() == 1);
-    net.run_slots(4);
+    decide_and_hold_back(&mut net, &removal);
     let all = cards(&mut net, [0, 1, 4, 2, 3]);
     net.tamper = None;
     let choices = without(&net, &[2, 3]);
@@ -160,7 +209,7 @@ fn in_the_middle_of_a_change_a_lossless_restart_needs_a_majority_of_both_committ
     assert!(matches!(refused, Err(RestartError::MayLoseBlocks { sound: 2, needed: 3, .. })));
 
     let file = net.assemble(&all, &Choices::default()).unwrap().lineage;
-    [0, 1, 4].into_iter().for_each(|at| assert!(join_and_start(&mut net, at, &file)));
+    assert_eq!([0, 1, 4].map(|at| join_and_start(&mut net, at, &file)), [true, true, false]);
     net.run_slots(10);
     assert_eq!(net.view(0).hindrance, Some(Hindrance::Unopened { joined: 2, needed: 3 }));
     assert!((2..4).all(|at| join_and_start(&mut net, at, &file)));

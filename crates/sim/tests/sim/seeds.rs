@@ -2,9 +2,10 @@
 
 use marrowgate_sim::{
     FIRST_SEED_FROM_RULES_5, FIRST_SEED_WITH_CHANGES, FIRST_SEED_WITH_EMERGENCY,
-    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS, FIRST_SEED_WITH_NEW_RULES,
-    FIRST_SEED_WITH_PASSKEYS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_STARVATION,
-    FIRST_SEED_WITH_STORY, FIRST_SEED_WITH_TOKENS, FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
+    FIRST_SEED_WITH_LAGGARDS, FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_MEMBERS,
+    FIRST_SEED_WITH_NEW_RULES, FIRST_SEED_WITH_PASSKEYS, FIRST_SEED_WITH_READ_ERRORS,
+    FIRST_SEED_WITH_STARVATION, FIRST_SEED_WITH_STORY, FIRST_SEED_WITH_TOKENS,
+    FIRST_SEED_WITH_UPGRADE, Seen, Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -28,6 +29,7 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
         &Seen::OF_CHANGES,
         &Seen::OF_EMERGENCIES,
         &Seen::OF_STORIES,
+        &Seen::OF_LAGGARDS,
     ]
     .concat();
     for &seen in Seen::ALL.iter().filter(|it| !elsewhere.contains(it)) {
@@ -119,6 +121,14 @@ fn a_chain_that_loses_a_site_is_restarted_and_keeps_every_confirmed_block() {
 fn operators_who_follow_the_runbook_or_slip_recover_from_every_disaster() {
     let sweep = passes((FIRST_SEED_WITH_STORY..).take(150).chain([5_730_005]), None);
     for seen in Seen::OF_STORIES.into_iter().chain([Seen::LosslessRestart, Seen::SoundMajority]) {
+        assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
+    }
+}
+
+#[test]
+fn restarts_beside_laggards_and_early_starts_lose_only_what_they_declare() {
+    let sweep = passes((FIRST_SEED_WITH_LAGGARDS..).take(50), None);
+    for seen in Seen::OF_LAGGARDS {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
 }

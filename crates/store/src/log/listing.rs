@@ -25,6 +25,8 @@ pub(super) enum Mark {
     Body(Location, Round),
     Confirmed(Entry),
     Final(Location, BlockRef),
+    /// Releases up to 0.6.0 pass over its record, and make a listing that has one again.
+    Ahead(Location, Round),
 }
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -114,6 +116,9 @@ fn scan(segments: &Segments, segment: u64, marks: &mut Vec<Mark>) -> Result<(), 
             tag::FINAL => {
                 borsh::from_slice::<Certificate>(content).ok().map(|it| Mark::Final(at, it.block))
             }
+            tag::AHEAD => borsh::from_slice::<Certificate>(content)
+                .ok()
+                .map(|it| Mark::Ahead(at, it.block.round)),
             _ => {
                 whole.insert(position);
                 return;

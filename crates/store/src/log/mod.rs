@@ -4,6 +4,9 @@
 //! then its *body*. When it is confirmed, its outcome and a *confirmation* follow, and the index
 //! points at both. A final certificate is synced before anyone is told of it.
 //!
+//! A producer that logs blocks ahead of its execution adds their certificates, since their confirmations
+//! may be long in coming.
+//!
 //! A block's body comes after its parent's, so the segments from a block's body onward hold all
 //! that descends from it.
 //!
@@ -127,6 +130,8 @@ mod tag {
     pub(super) const COUNTS: u8 = 7;
     /// A packed outcome that a restore could not verify.
     pub(super) const UNVERIFIED_OUTCOME: u8 = 8;
+    /// The certificate of a block that has yet to run.
+    pub(super) const AHEAD: u8 = 9;
 }
 
 /// The block log. Reading blocks, so do it off the replica's thread.
@@ -145,6 +150,8 @@ struct Shared {
     index: RwLock<Index>,
     /// The outcome of the last confirmation written. Clients wait for it to be indexed.
     newest: Mutex<Option<(Location, Arc<Outcome>)>>,
+    /// The certificates that were logged ahead, and were later than the last final block at the opening.
+    ahead: Vec<(Location, Round)>,
 }
 
 fn segments_on(disk: &Arc<dyn Disk>) -> Segments {
@@ -174,7 +181,7 @@ impl BlockLog {
         let mut version = Version::FIRST;
         let (mut index, mut files, mut bodies) = (Index::default(), BTreeMap::new(), Vec::new());
         // These are kept apart, so that no final mark has to pass over all of them.
-        let mut needed_bodies = Vec::new();
+        let (mut needed_bodies, mut ahead) = (Vec::new(), Vec::new());
         for segment in segments.files.list()? {
             let listing = Listing::of(&segments, &listings, segment)?;
             Extent::note(&mut files, segment, &listing);
@@ -190,7 +197,9 @@ impl BlockLog {
                     Mark::Final(at, block) => {
                         index.finalize(block, Some(at));
                         bodies.retain(|&(_, round)| round > block.round);
+                        ahead.retain(|&(_, round)| round > block.round);
                     }
+                    Mark::Ahead(at, round) => ahead.push((at, round)),
                 }
             }
         }
@@ -210,6 +219,7 @@ impl BlockLog {
                 writer,
                 index,
                 newest,
+                ahead,
             })),
             bodies,
         ))
@@ -318,6 +328,13 @@ impl BlockLog {
             None => Ok(self.read::<Confirmation>(entry.confirmation)?.certificate),
             found => Ok(found),
         }
+    }
+
+    /// The certificates of blocks that had yet to run when they were logged, as far as they can be read.
+    pub fn certificates_ahead(&self) -> Result<Vec<Arc<Certificate>>, LogError> {
+        let files = self.0.segments.files.list()?;
+        let kept = self.0.ahead.iter().filter(|(at, _)| files.contains(&at.segment));
+        kept.filter_map(|&(at, _)| intact(self.read(at)).transpose()).collect()
     }
 
     /// The block whose body is at `body`, without its batches.

@@ -59,6 +59,14 @@ impl BlockLog {
         Ok(body)
     }
 
+    /// Logs the certificate of a block that has yet to run. It is durable with the next block that is synced.
+    pub fn certify_ahead(&self, certificate: &Certificate) -> Result<(), LogError> {
+        let Writer { appender, marks } = &mut *self.0.writer.lock();
+        let at = appender.append(&(tag::AHEAD, certificate))?;
+        marks.push(Mark::Ahead(at, certificate.block.round));
+        Ok(())
+    }
+
     /// Makes `block` the last confirmed one, in place of any other branch.
     pub fn confirm(&self, block: &LoggedBlock, body: Location) -> Result<(), LogError> {
         let held = Vec::from_iter(block.transactions());

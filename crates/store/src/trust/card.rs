@@ -69,7 +69,7 @@ pub fn draw_card(
     // A card needs a mark outside the home, or the loss of a later one would bring it back to life.
     let (mut votes, saved) = Votes::open(disk, start)?;
     if !votes.marks.has_outside {
-        let own = saved.and_then(|it| it.record.progress()).filter(|_| !votes.marks.is_kept);
+        let own = saved.and_then(|it| it.record.progress()).filter(|_| !votes.marks.is_expected);
         // A disk that is blank, if only for the loss of its mark, must stay so.
         if own.is_none() {
             votes.begin_era(start.now);

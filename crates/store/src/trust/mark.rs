@@ -48,6 +48,8 @@ pub struct MarkPlace {
     pub earlier_names: Vec<String>,
     /// Whether it is meant to outlast a rollback of the whole home.
     pub is_outside_home: bool,
+    /// Whether there must be such a mark although the data lacks the file `marked`.
+    pub is_expected: bool,
 }
 
 impl MarkPlace {
@@ -116,7 +118,9 @@ pub(super) struct Marks {
     files: Vec<MarkFile>,
     data: Arc<dyn Disk>,
     /// Whether the data says that it has a mark outside its home.
-    pub(super) is_kept: bool,
+    is_kept: bool,
+    /// Whether it must have one, by that or any other sign.
+    pub(super) is_expected: bool,
     /// Whether such a mark could be read at the start.
     pub(super) has_outside: bool,
 }
@@ -142,7 +146,8 @@ impl Marks {
         }
         let file = |place| MarkFile { place, writer: None, has_warned: false };
         let files = places.iter().cloned().map(file).collect();
-        Ok(Self { owner, found, files, data: data.clone(), is_kept, has_outside })
+        let is_expected = is_kept || places.iter().any(|it| it.is_expected);
+        Ok(Self { owner, found, files, data: data.clone(), is_kept, is_expected, has_outside })
     }
 
     /// Whether a mark that was there at the start is ahead of `record`, which was saved in `era`.

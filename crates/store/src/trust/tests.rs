@@ -83,6 +83,7 @@ impl Machine {
                 name: "mark".into(),
                 earlier_names: vec![],
                 is_outside_home: true,
+                is_expected: false,
             }],
             has_started: self.has_started,
             timeline: self.timeline,

@@ -19,7 +19,7 @@ net, stayers, place = Changing(5, block_time="2s", start=False), [0, 1, 2], WORK
 net.back_up_to(0, place)
 net.up()
 net.lose_power_in_a_change(blocks_later=CONTROL)
-net.restart_without(stayers, 3, 4)
+net.restart_without(stayers, 3, 4, drops_change=True)
 for i in stayers:
     net.start(i)
 assert net.ready(0) == "ready"

@@ -11,7 +11,7 @@ from harness.changing import Changing
 
 net, stayers = Changing(5, block_time="2s"), [0, 1, 2]
 net.lose_power_in_a_change(blocks_later=CONTROL)
-hash = net.restart_without(stayers, 3, 4)["committee"]
+hash = net.restart_without(stayers, 3, 4, drops_change=True)["committee"]
 for i in stayers:
     net.start(i)
 assert net.ready(0) == "ready" and net.reach(net.height() + 3)

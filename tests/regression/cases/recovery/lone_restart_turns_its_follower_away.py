@@ -12,6 +12,8 @@ and not the dials that `Transport::adopt` has refused. With --control the settin
 follower is admitted.
 """
 
+import json
+
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, until, verdict
 from harness.changing import Changing
@@ -34,8 +36,18 @@ lose_disks(net, 0)
 settings.write_text(saved)
 net.json("restore", "--home", net.home(0), WORK / "backup")
 net.start(0, trust_disk=True)
-goes_on = until(lambda: net.metrics(0).get("voting") and net.get("/v1/status").get("ready"), 40)
+
+
+def is_ready() -> bool:
+    return bool(net.metrics(0).get("voting") and net.get("/v1/status").get("ready"))
+
+
+until(lambda: not net.alive(0) or is_ready(), 40)
 say(net.states(), net.log(0, 12))
-verdict(
-    goes_on and not net.balance(ann), "a final payment that a running follower held is lost", "it is kept"
-)
+if not net.alive(0):
+    # It has refused, and names the key to admit.
+    assert json.loads((net.home(follower) / "card.json").read_text())["key"] in net.log(0, 3)
+    net.json("peers", "admit", "--home", net.home(0), net.home(follower) / "card.json")
+    net.start(0, trust_disk=True)
+assert until(is_ready, 60)
+verdict(not net.balance(ann), "a final payment that a running follower held is lost", "it is kept")

@@ -29,7 +29,7 @@ time.sleep(4)
 net.kill(3, 4)
 knowing = [i for i in range(5) if "a change of the chain is final" in net.whole_log(i)]
 assert knowing == ([] if CONTROL else [3, 4]), knowing
-hash = net.restart_without(stayers, 3, 4)["hash"]
+hash = net.restart_without(stayers, 3, 4, drops_change=True)["hash"]
 for i in stayers:
     net.start(i)
 assert net.reach(deciding + 2)

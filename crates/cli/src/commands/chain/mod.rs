@@ -212,7 +212,7 @@ async fn propose(args: Propose, global: &Global) -> anyhow::Result<()> {
     checked.context("this change is refused, and nothing was sent")?;
     args.despite.check(&session.client, &change).await?;
     eprintln!("proposing to {}", Words(&chain, &change));
-    take(&session, global.sender()?, &chain, ChangeStep::Propose { epoch: chain.epoch, change })
+    take(&session, global.sender()?, &chain, ChangeStep::Propose { epoch: chain.stamp(), change })
         .await
 }
 
@@ -234,7 +234,7 @@ async fn approve(
          `marrowgate chain show` lists those that are",
     )?;
     // So the words are those of the change that is approved, whatever the node says.
-    let id = change.id(session.client.chain_id().await?, chain.epoch);
+    let id = change.id(session.client.chain_id().await?, chain.stamp());
     ensure!(id == proposal, "the node shows another change under this id: ask another node");
     despite.check(&session.client, &change).await?;
     eprintln!("approving to {}", Words(&chain, &change));

@@ -77,7 +77,7 @@ pub(super) struct Assemble {
     /// The name or key of a producer that is gone for good. Repeat it for each
     #[arg(long, value_name = "NAME")]
     without: Vec<String>,
-    /// Go on although too few sound disks show that no later block exists. Any such block is lost
+    /// Go on although too few sound disks show that no later block exists. Any such block is lost, and so is a decided change that has yet to take effect
     // It ends every wait, and is off because of that loss. Turn it on once the newest backups are
     // restored. See `journal/timelines.md`.
     #[arg(long)]
@@ -200,7 +200,15 @@ impl Assemble {
         choices.without =
             self.without.iter().map(|it| seat_named(seats(), it)).collect::<Result<_, _>>()?;
         let Assembled {
-            lineage, is_lossless, base, time, held_by, known_final_height, next, ..
+            lineage,
+            is_lossless,
+            dropped,
+            base,
+            time,
+            held_by,
+            known_final_height,
+            next,
+            ..
         } = assemble(&reader, &cards, &choices)?;
         write(&self.out, &lineage)?;
         let gone: Vec<_> =
@@ -208,6 +216,7 @@ impl Assemble {
         let value = json!({
             "hash": lineage.timeline(),
             "lossless": is_lossless,
+            "dropped_change": dropped,
             "height": base.height,
             "block": base.hash,
             "time": time,
@@ -226,6 +235,11 @@ impl Assemble {
             }
             false => "any block after the base, even a final one".into(),
         };
+        let losses = match dropped.as_ref().map(serde_json::to_string).transpose()? {
+            None => losses,
+            Some(change) if is_lossless => format!("no block, but the decided change {change}"),
+            Some(change) => format!("{losses}, and the decided change {change}"),
+        };
         let name = |&key| {
             old.id_of(key).and_then(|id| old.name(id)).map_or(format!("{key}"), String::from)
         };
@@ -234,7 +248,7 @@ impl Assemble {
         text.add("hash", lineage.timeline())
             .add("base", format_args!("block {}, of {}", base.height, crate::show::time(time)))
             .add("held by", printable(&holders.join(", ")))
-            .add("losses", losses)
+            .add("losses", printable(&losses))
             .add("staying", printable(&next.names().join(", ")))
             .add(
                 "leaving",

@@ -27,7 +27,7 @@ const MAX_CANDIDATES: usize = 2_048;
 const MAX_UNCERTIFIED: usize = 3;
 /// A producer vouches for at most this many blocks beyond the last that it has run. Safety needs no bound,
 /// and this one keeps their headers few.
-pub(super) const MAX_VOUCHED: usize = 256;
+pub(crate) const MAX_VOUCHED: usize = 256;
 /// The most blocks that are sought for consensus at once.
 const MAX_SOUGHT: usize = 4;
 
@@ -43,6 +43,8 @@ pub(crate) struct Tree {
     /// The certificates of the latest confirmed and final blocks known, whether held or not.
     pub(crate) best_confirmed: Option<Arc<Certificate>>,
     pub(crate) best_final: Option<Arc<Certificate>>,
+    /// The block that the node's timeline goes on from, if a restart has begun that. It may have no certificate.
+    pub(crate) base: Option<BlockHash>,
     /// Makes a block of the chain final, and is yet to be logged.
     pub(crate) final_due: Option<Arc<Certificate>>,
     /// A block of the trunk that has to be run again, and that the log has lost. It is fetched and
@@ -84,6 +86,7 @@ impl Tree {
             candidates: BTreeMap::new(),
             dead: BTreeMap::new(),
             sought: VecDeque::new(),
+            base: None,
             final_due: None,
             damaged: None,
             changed: true,
@@ -135,6 +138,18 @@ impl Tree {
     pub(crate) fn lineage(&self, hash: BlockHash) -> impl Iterator<Item = (BlockHash, &Candidate)> {
         let entry = |hash| Some((hash, self.get(hash)?));
         std::iter::successors(entry(hash), move |(_, child)| entry(child.block.parent))
+    }
+
+    /// The candidates that have a confirm or finalize certificate, and the ancestors of those and of the base.
+    pub(crate) fn proven(&self) -> BTreeSet<BlockHash> {
+        let tips =
+            self.candidates().filter(|(_, it)| it.certificate.is_some()).map(|(hash, _)| hash);
+        let below_base = self.base.and_then(|base| self.get(base)).map(|it| it.block.parent);
+        let mut proven = BTreeSet::new();
+        for tip in tips.chain(below_base) {
+            self.lineage(tip).all(|(hash, _)| proven.insert(hash));
+        }
+        proven
     }
 
     /// The certified blocks that are needed and have not arrived.
