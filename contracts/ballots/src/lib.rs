@@ -399,7 +399,8 @@ mod methods {
     /// How many members' votes the tally must check, since the board has corrected their keys.
     #[view]
     fn corrections(ballot: String) -> u64 {
-        votes::denied_since(Poll::of(&ballot).ballot().height).count() as u64
+        let poll = Poll::of(&ballot);
+        votes::denied_since(&poll.roll(&ballot), poll.ballot().height).count() as u64
     }
 
     /// How many votes the tally has struck out, because the board had corrected their keys.

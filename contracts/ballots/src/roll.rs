@@ -44,21 +44,29 @@ impl Roll {
         // Whoever came to the key while the call waited has no part in it.
         let handover = held_ms.and_then(|held_ms| REGISTER.handover(key, held_ms));
         let holder = handover.is_none().then(|| REGISTER.holding(&Who::Address(key))).flatten();
-        let holder = holder.filter(|(_, it)| held_ms.is_none() || it.came_ms.0 < held_ms);
+        let time_of = |moment| REGISTER.time_of(moment);
+        let holder =
+            holder.filter(|(_, it)| held_ms.is_none() || it.came_ms.0.map(time_of) < held_ms);
+        let mut found = None;
         if let Some((_, now)) = &holder
             && let Some(then) = self.register.holding(&Who::Address(key))
             && then.1.number() == now.number()
-            // Someone who has come to the key since the first release may only share the row's id.
-            && (then.1.number.0.is_some() || now.number.0.is_none())
-            && REGISTER.link_of(&then).is_none()
         {
-            return Claim::Own(then);
+            // Someone who has come to the key since the first release may only share the row's id.
+            if (then.1.number.0.is_some() || now.number.0.is_none())
+                && REGISTER.link_of(&then).is_none()
+            {
+                return Claim::Own(then);
+            }
+            found = Some(then);
         }
         let last = handover.or_else(|| REGISTER.departure(&key));
         let leavers_row = |last| self.row_of(&Person::departed(key, last));
         // A block's calls share one time, so a vote in the block that retires its key may have come too late.
         let left_since = |last: &&Departure| {
-            held_ms.is_some_and(|ms| Some(ms + u64::from(last.cause.retires())) <= last.time_ms())
+            held_ms.is_some_and(|ms| {
+                Some(ms + u64::from(last.cause.retires())) <= last.moment().map(time_of)
+            })
         };
         match last.as_ref().filter(left_since).map(leavers_row) {
             // They may have come to the key meanwhile too, by a handover that was not recorded.
@@ -71,7 +79,7 @@ impl Roll {
         // Someone who has left keeps their vote, by the key that they left with and no earlier one.
         let leaver = last.as_ref().filter(|last| has_no_other_key(last));
         let is_in_a_row = holder.is_some();
-        match holder.map(|holder| self.row_of(&Person::seated(holder))) {
+        match holder.map(|it| REGISTER.row_knowing(self.register, &Person::seated(it), found)) {
             // The first release recorded a leaver whose id was reused as it did a change of address.
             None if leaver.is_none() && last.as_ref().is_some_and(may_have_left) => Claim::Unknown,
             None if last.as_ref().is_none_or(|it| it.cause.retires()) => Claim::Absent,
@@ -90,9 +98,9 @@ impl Roll {
     #[cold]
     fn earlier_leavers_row(&self, key: Address, held_ms: Option<u64>) -> Claim {
         let mut claim = Claim::Absent;
-        for ((_, came_ms), left) in HANDOVERS.at(REGISTER.0).iter_under(&key) {
+        for ((_, came), left) in HANDOVERS.at(REGISTER.0).iter_under(&key) {
             let last_key = || MOVES.at(REGISTER.0).get(&(left.number(), LATEST)).unwrap_or(key);
-            if held_ms.is_none_or(|ms| came_ms < ms)
+            if held_ms.is_none_or(|ms| REGISTER.time_of(came) < ms)
                 && has_no_other_key(&left)
                 && last_key() == key
                 && let person = Person::departed(key, &left)
@@ -131,12 +139,12 @@ fn has_no_other_key(last: &Departure) -> bool {
 }
 
 fn may_have_left(last: &Departure) -> bool {
-    last.cause == Cause::Removed && last.time_ms().is_none()
+    last.cause == Cause::Removed && last.moment().is_none()
 }
 
 fn refuse(key: Address) -> ! {
     match REGISTER.departure(&key).filter(|last| last.cause.retires()) {
-        Some(last) if last.time_ms().is_none() && REGISTER.has_waited_since_first_release() => {
+        Some(last) if last.moment().is_none() && REGISTER.has_waited_since_first_release() => {
             fail!(
                 "this key was retired, and it is unknown whether that was before this vote or after it: \
              member {} can vote with their new one",

@@ -77,7 +77,8 @@ impl Vote {
 pub(crate) fn is_disowned(seat: &Seat, is_key: &dyn Fn(&Address) -> bool, time_ms: u64) -> bool {
     let number = REGISTER.link_of(seat).unwrap_or(seat.1.number());
     let changes = KEY_STATEMENTS.at(REGISTER.0).iter_under(&number);
-    let own = changes.take_while(|(_, (_, ms))| *ms <= time_ms).filter(|it| is_key(&it.0.1.1));
+    let own = changes.filter(|it| is_key(&it.0.1.1));
+    let own = own.take_while(|(_, (_, moment))| REGISTER.time_of(*moment) <= time_ms);
     own.last().is_some_and(|(_, (is_theirs, _))| !is_theirs)
 }
 
@@ -98,9 +99,11 @@ fn ends_of(key: &Address) -> [[u8; 8]; 2] {
     [0, 3].map(|part| key.0.as_chunks().0[part])
 }
 
-/// The members who have ceased to own a key since the block `height`. It may repeat one.
-pub(crate) fn denied_since(height: u64) -> impl Iterator<Item = Person> {
-    let denials = DENIALS.at(REGISTER.0).iter_from(&(height, 0));
+/// The members who have ceased to own a key since a roll's record date, or since its ballot opened at `height`. It
+/// may repeat one. A change that began before the opening may have landed after it.
+pub(crate) fn denied_since(roll: &Roll, height: u64) -> impl Iterator<Item = Person> {
+    let began = REGISTER.next_change_began(roll.register.summary().revision);
+    let denials = DENIALS.at(REGISTER.0).iter_from(&(began.map_or(height, |it| it.min(height)), 0));
     denials.map(|((_, number), id)| Person { number, id, address: None, is_followed: true })
 }
 
@@ -108,7 +111,7 @@ pub(crate) fn denied_since(height: u64) -> impl Iterator<Item = Person> {
 /// number of rows whose latest vote does not.
 pub(crate) fn drop_denied(roll: &Roll, height: u64, end_ms: u64) -> u64 {
     let mut struck = 0;
-    for person in denied_since(height) {
+    for person in denied_since(roll, height) {
         let Some(seat) = REGISTER.row_in(roll.register, &person).seat() else { continue };
         let row = (roll.ballot, seat.0);
         match counted(roll, &seat, end_ms) {

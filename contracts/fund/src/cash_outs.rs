@@ -137,7 +137,7 @@ pub(crate) fn ask(currency: String) -> u64 {
     let terms = REGISTER.cash_out_offer().0.or_fail("this treasury takes no cash-outs");
     require!(currency == terms.currency, "this treasury now pays in another currency: ask again");
     let (address, amount, time_ms) = (context.caller, context.value, context.time_ms);
-    let (owner, member) = REGISTER.owner_of(&address).or_fail("only a member can cash out");
+    let (owner, member) = REGISTER.payer_at(&address).or_fail("only a member can cash out");
     let fits = amount >= terms.minimum.max(terms.step)
         && mul_div(mul_div(amount.0, 1, terms.step.0), terms.step.0, 1) == amount.0;
     require!(fits, "the amount is below the minimum, or has more decimal places than a bank pays");
@@ -162,6 +162,7 @@ pub(crate) fn cancel(number: u64) -> (Address, Amount) {
     let owner = if is_payer { address } else { found.refund_address() };
     if context.caller != owner {
         REGISTER.require_officer_or_staff();
+        REGISTER.0.give_way();
     }
     adjust(number, Amount::ZERO, amount);
     found.credit(&owner, CashOutStage::Cancelled);
@@ -169,6 +170,8 @@ pub(crate) fn cancel(number: u64) -> (Address, Amount) {
 }
 
 pub(crate) fn close_run(id: String, first: u64, last: u64, seal: Digest) {
+    // An officer's call passes the members', among which may be cancels of these very cash-outs.
+    Snapshot::OWN.give_way();
     require!(first == last_exported() + 1, "another bank run was closed meanwhile");
     require!(first <= last && Some(last) <= LAST_NUMBER.get(), "there is no such cash-out");
     UNSETTLED.insert(&last, &gather(first, last));

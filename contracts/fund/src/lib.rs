@@ -232,6 +232,10 @@ mod methods {
         }
         let current = basis.filter(|basis| basis.is_current());
         check_new_id(&order.id);
+        // Checking many returns outlasts the first run, in which alone a call can give way.
+        if let PaymentKind::Returns { .. } = order.kind {
+            REGISTER.0.give_way();
+        }
         check_terms(&order);
         let is_old_payout = current.is_none() && order.kind.pays_members();
         let revision = is_old_payout.then(|| REGISTER.settled().revision);
@@ -429,8 +433,8 @@ mod methods {
         Rows::to_pay(&order, register).page(from, limit)
     }
 
-    /// What a dividend or a grant would pay each member by the named record date that has this `revision`.
-    /// The rows have the addresses of that date, unless it `follows` members to their present ones.
+    /// What a dividend or a grant would pay each member by the record date that has this `revision`: a named one,
+    /// or that of an upload with its id. The rows have the addresses of that date, unless it `follows` members to their present ones.
     #[view]
     fn rows_by_record(
         order: Order,
@@ -439,8 +443,7 @@ mod methods {
         revision: u64,
         follows: bool,
     ) -> Page<Row> {
-        let record =
-            Record::of_revision(REGISTER, revision).or_fail("no record date has this revision");
+        let record = lists::dated(&order.id, revision).or_fail("no record date has this revision");
         let rows = Rows::to_pay(&order, record.register);
         if follows { rows } else { rows.without_detours() }.page(from, limit)
     }

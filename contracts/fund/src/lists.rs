@@ -41,9 +41,9 @@ pub(crate) fn begin(order: Order) {
     // Returned rows have the addresses of their payout.
     let origin = order.kind.origin().map(|it| bank::require_sealed(&it.seal));
     let mut record = Record::present(origin.as_ref().map_or(REGISTER, rows::register_of));
-    // A dividend that the bank pays a part of may go by a named record date.
+    // A dividend that the bank pays a part of may go by a named record date, or by that of an earlier draft.
     if order.kind.terms().is_some() && list.revision != REGISTER.summary().revision {
-        record = Record::of_revision(REGISTER, list.revision).unwrap_or(record);
+        record = dated(&order.id, list.revision).unwrap_or(record);
     }
     require!(
         record.register.settled().revision == list.revision,
@@ -125,6 +125,13 @@ pub(crate) fn upload_record(order: &Order) -> Record {
 pub(crate) fn record_of(order: &Order) -> Option<Record> {
     let is_begun = order.kind.upload().is_some() && UPLOADS.contains(&key_of(order));
     is_begun.then(|| upload_record(order))
+}
+
+/// The record date with this `revision` that an upload with this `id` has, or else a named one.
+pub(crate) fn dated(id: &String, revision: u64) -> Option<Record> {
+    let mut orders = with_id(id).into_iter().map(|it| it.order);
+    let own = orders.find(|it| it.id == *id && list_of(it).revision == revision);
+    own.map(|it| upload_record(&it)).or_else(|| Record::of_revision(REGISTER, revision))
 }
 
 pub(crate) fn with_id(id: &String) -> Vec<Upload> {

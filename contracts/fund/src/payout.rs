@@ -1,6 +1,8 @@
 //! Pays an order that has its approvals.
 //!
 //! A loop here may span hundreds of blocks. Nobody sees any of its transfers until the call ends.
+//!
+//! Members are paid at the addresses of the call's start. So it gives way to a change of the register that is running.
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
@@ -18,6 +20,10 @@ use crate::{REGISTER, cash_outs, lists, pots};
 pub(crate) const FORWARDED: Map<(String, Address), Address> = Map::new(b'8');
 
 pub(crate) fn pay(order: Order, record: Record, approvers: Vec<Address>) -> (Payment, Particulars) {
+    let is_to_a_member = order.kind.recipient().is_some_and(|it| REGISTER.owner_of(&it).is_some());
+    if order.kind.pays_members() || is_to_a_member {
+        REGISTER.0.give_way();
+    }
     let (context, summary) = (context(), record.register.summary());
     let (members, total_shares, cost) =
         (summary.members, summary.total_shares, order.cost(summary.members));

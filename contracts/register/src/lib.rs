@@ -22,9 +22,10 @@ use marrowgate_treasury_types::{
     Stated, Summary, Who, check_new_name, proposal_id,
 };
 use treasury_core::approvals::{Approvals, Proposals};
+use treasury_core::identity::Person;
 use treasury_core::layout::{
-    BEFORE_RULES_4_MS, CASH_OUT_OFFER, Departure, FORMER, RECOVERY, Register, STAFF, STATED, TERM,
-    TERM_MS, TOTALS, Term,
+    BEFORE_RULES_4_MS, CASH_OUT_OFFER, DENIALS, Departure, FORMER, RECOVERY, Register, STAFF,
+    STATED, TERM, TERM_MS, TOTALS, Term,
 };
 use treasury_core::panels::{self, PANELS};
 use treasury_core::record_dates::{NAMED, NAMED_TIMES, Record, require_revision};
@@ -235,18 +236,36 @@ mod methods {
     }
 
     /// The revision, the members and the shares that a payout found, if it was signed at the revision
-    /// `since` and began in the block `height`. It is unknown if that very block changed the register.
+    /// `since` and began in the block `height`. It is unknown if a short call in that very block changed the register.
     #[view]
     fn totals_at(since: u64, height: u64) -> Option<(u64, u64, u128)> {
         let now = REGISTER.summary();
         // An earlier release recorded none.
         (since == now.revision || TOTALS.contains(&since)).then_some(())?;
-        match TOTALS.iter_from(&since).find(|(_, (.., until))| *until >= height) {
-            Some((revision, (members, shares, until))) => {
-                (until > height).then_some((revision, members, shares))
+        for (revision, (members, shares, began)) in TOTALS.iter_from(&since) {
+            // A payout gives way to a long call, so in the block of that one's landing it comes second.
+            let landed = REGISTER.landing_of(revision + 1).map(|it| it.height);
+            if landed.map_or(began >= height, |it| it > height) {
+                return (landed.unwrap_or(began) > height).then_some((revision, members, shares));
             }
-            None => Some((now.revision, now.members, now.total_shares)),
         }
+        Some((now.revision, now.members, now.total_shares))
+    }
+
+    /// Whether a leaver has lost their address to another since `revision`, by the next page of the members who
+    /// have ceased to own a key. It also gives where the following page begins, if there is one.
+    #[view]
+    fn has_unaddressed(revision: u64, from: Option<(u64, u64)>) -> (bool, Option<(u64, u64)>) {
+        let Some(first) = from.or(REGISTER.next_change_began(revision).map(|it| (it, 0))) else {
+            return (false, None);
+        };
+        let mut denials = DENIALS.iter_from(&first);
+        let is_found = denials.by_ref().take(MAX_PAGE as usize).any(|((_, number), id)| {
+            REGISTER
+                .last_address(&Person { number, id, address: None, is_followed: true })
+                .is_none()
+        });
+        (is_found, denials.next().map(|(key, _)| key))
     }
 
     /// The latest recovery that the officers have approved.

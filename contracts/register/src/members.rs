@@ -5,14 +5,17 @@
 //!
 //! The module is built for size. What an addition runs is inlined all the same, since 0.1.0's chunks prepay few units.
 
+use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     BadName, Cause, Change, MAX_ID_BYTES, Member, NOBODY, Summary, check_name,
 };
 use treasury_core::layout::{
     ADDRESSES, Counts, Departure, Detail, FORMER, HANDED_ON_AT, HANDOVERS, HOLDINGS, Holding,
-    LATEST, RENAMES, REVISION_MS, SHARED_IDS, SUMMARY, Seat, TOTALS, TRACES, Trace, key_of,
+    LATEST, MADE_BY, RENAMES, REVISION_MS, SHARED_IDS, SUMMARY, Seat, TOTALS, TRACES, Trace,
+    key_of,
 };
+use treasury_core::moments::{self, Moment};
 use treasury_core::{Added, Id};
 
 use crate::{REGISTER, links, owners};
@@ -27,7 +30,9 @@ pub(crate) struct Edit {
     /// The revision before this call, or before the import whose chunk it loads.
     began: u64,
     own_address: Address,
-    pub(crate) time_ms: u64,
+    time_ms: u64,
+    /// The date of its changes.
+    pub(crate) moment: Moment,
     /// The rows whose new id or address another still has, and may give up in this call.
     pub(crate) waiting: Vec<Seat>,
 }
@@ -37,14 +42,17 @@ impl Edit {
         let ((summary, counts), context) = (REGISTER.whole(), context());
         let (own_address, time_ms) = (context.contract, context.time_ms);
         let began = summary.unfinished_import().map_or(summary.revision, |it| it.revision);
-        Self { summary, counts, began, own_address, time_ms, waiting: Vec::new() }
+        let moment = moments::of_revision(summary.revision + 1);
+        Self { summary, counts, began, own_address, time_ms, moment, waiting: Vec::new() }
     }
 
     /// The same for an amendment or an import that has just been approved.
     pub(crate) fn begin_approved() -> Self {
         let mut edit = Self::begin();
         let Summary { revision, members, total_shares, .. } = edit.summary;
-        TOTALS.insert(&revision, &(members, total_shares, context().height));
+        let context = context();
+        TOTALS.insert(&revision, &(members, total_shares, context.height));
+        MADE_BY.insert(&(revision + 1), &(context.caller, origin().nonce));
         edit.counts.moves = Added(Some(edit.counts.moves()));
         edit
     }
@@ -78,7 +86,7 @@ impl Edit {
             }
             Change::Rename { id, new_id } => self.rename(&id, &new_id),
             Change::Move { id, address } => self.rekey(&id, address),
-            Change::Lose { id, address } => Self::lose(&id, address),
+            Change::Lose { id, address } => self.lose(&id, address),
             Change::Correct { id, address } => self.correct(&id, address),
             Change::Readmit { number, member } => self.readmit(number, &member),
             Change::Link { id: Some(id), old_id, old_address } => {
@@ -137,9 +145,9 @@ impl Edit {
         require!(!ADDRESSES.contains(&key), "member {id} is already in the register");
         // An import from before rules 4 prepaid no units for this.
         if last.is_some() && self.counts.moves.0.is_some() {
-            owners::give(address, number, id);
+            owners::give(address, number, id, self.moment);
         }
-        let came_ms = Added(last.filter(|last| last.number() != number).map(|_| self.time_ms));
+        let came_ms = Added(last.filter(|last| last.number() != number).map(|_| self.moment));
         self.summary.members += 1;
         self.summary.total_shares += u128::from(shares);
         ADDRESSES.insert(&key, &address);
@@ -197,7 +205,7 @@ impl Edit {
         {
             hand_over(from, came_ms, &last);
         }
-        let detail = Added(Some(Detail { number, time_ms: self.time_ms, awaited_in: None }));
+        let detail = Added(Some(Detail { number, time_ms: self.moment, awaited_in: None }));
         let departure = Departure { cause, id: holding.id, detail };
         HOLDINGS.remove(from);
         ADDRESSES.remove(&key_of(holding.id));
@@ -208,10 +216,10 @@ impl Edit {
     }
 }
 
-/// Of several handovers in one block, a vote that waits goes by the first.
-pub(crate) fn hand_over(address: &Address, time_ms: u64, last: &Departure) {
-    if last.time_ms() < Some(time_ms) || !HANDOVERS.contains(&(*address, time_ms)) {
-        HANDOVERS.insert(&(*address, time_ms), last);
+/// Of several handovers at one moment, a vote that waits goes by the first.
+pub(crate) fn hand_over(address: &Address, moment: Moment, last: &Departure) {
+    if last.moment() < Some(moment) || !HANDOVERS.contains(&(*address, moment)) {
+        HANDOVERS.insert(&(*address, moment), last);
     }
 }
 

@@ -8,6 +8,7 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::Cause;
 use treasury_core::Id;
 use treasury_core::layout::{DENIALS, FORMER, HOLDINGS, KEY_STATEMENTS};
+use treasury_core::moments::Moment;
 
 /// How many mistaken gifts of one key can be undone without naming its owner.
 const MAX_CLAIMANTS: usize = 4;
@@ -24,16 +25,16 @@ struct Claimant {
 }
 
 /// The board says that `key` is or was that of the member with `number`.
-pub(crate) fn give(key: Address, number: u64, id: Id) {
-    restate(key, number, Some(Claimant { number, id }));
+pub(crate) fn give(key: Address, number: u64, id: Id, moment: Moment) {
+    restate(key, number, Some(Claimant { number, id }), moment);
 }
 
 /// The board says that `key` never was that of the member with `number`.
-pub(crate) fn take_back(key: Address, number: u64) {
-    restate(key, number, None);
+pub(crate) fn take_back(key: Address, number: u64, moment: Moment) {
+    restate(key, number, None, moment);
 }
 
-fn restate(key: Address, number: u64, claim: Option<Claimant>) {
+fn restate(key: Address, number: u64, claim: Option<Claimant>, moment: Moment) {
     let mut claimants = CLAIMANTS.get(&key).unwrap_or_else(|| by_rows(&key));
     let before = claimants.last().copied();
     claimants.retain(|it| it.number != number);
@@ -43,13 +44,12 @@ fn restate(key: Address, number: u64, claim: Option<Claimant>) {
         return;
     }
     CLAIMANTS.insert(&key, &claimants.split_off(claimants.len().saturating_sub(MAX_CLAIMANTS)));
-    let context = context();
     let note = |number, is_theirs| {
-        KEY_STATEMENTS.insert(&(number, (context.height, key)), &(is_theirs, context.time_ms));
+        KEY_STATEMENTS.insert(&(number, (moment, key)), &(is_theirs, moment));
     };
     if let Some(Claimant { number, id }) = before {
         note(number, false);
-        DENIALS.insert(&(context.height, number), &id);
+        DENIALS.insert(&(context().height, number), &id);
     }
     if let Some(number) = after.filter(|it| KEY_STATEMENTS.iter_under(it).next().is_some()) {
         note(number, true);

@@ -43,7 +43,7 @@ impl Edit {
         }
     }
 
-    pub(crate) fn lose(id: &str, lost: Address) {
+    pub(crate) fn lose(&mut self, id: &str, lost: Address) {
         let known = REGISTER.identity(&Who::Id(id.into())).filter(|it| !it.is_unknown);
         let number = known.unwrap_or_else(|| fail!("member {id} is not in the register")).number;
         // A leaver may have no address, and the key's cash-outs then wait.
@@ -54,8 +54,9 @@ impl Edit {
         );
         require!(lost != successor, "member {id} left with this address. {LEAVER_LOST_KEY}");
         let last = FORMER.get(&lost).or_fail("no member has ever had this address");
-        owners::give(lost, number, stored_id(id));
+        owners::give(lost, number, stored_id(id), self.moment);
         if !last.cause.retires() {
+            self.note_taken(&lost, &last, number);
             FORMER.insert(&lost, &Departure { cause: Cause::Moved, ..last });
         }
         succeed(number, lost, successor);
@@ -68,7 +69,7 @@ impl Edit {
             note_corrected(&to, false);
             return;
         }
-        owners::take_back(from, number);
+        owners::take_back(from, number, self.moment);
         note_corrected(&to, REGISTER.is_retired(&to));
         let cause = if note_corrected(&from, false) { Cause::Moved } else { Cause::Removed };
         // A correction may have taken the address from a leaver, who then has it again.
@@ -80,7 +81,7 @@ impl Edit {
         let leaver = FORMER.get(&from).filter(has_stayed_away);
         let passing = self.vacate(&from, &holding, cause);
         if let Some(leaver) = leaver {
-            hand_over(&from, self.time_ms, &passing);
+            hand_over(&from, self.moment, &passing);
             FORMER.insert(&from, &leaver);
         }
         self.note_move(number, from, to);
@@ -144,12 +145,25 @@ impl Edit {
         if let Some(last) = FORMER.get(&address).filter(|it| it.cause.retires())
             && STATED.get(&address) == Some(Stated::BroughtBack)
         {
-            owners::give(address, holding.number(), holding.id);
-            hand_over(&address, self.time_ms, &last);
+            owners::give(address, holding.number(), holding.id, self.moment);
+            hand_over(&address, self.moment, &last);
             FORMER.remove(&address);
         }
         let last = self.vacancy(&holding.id, &address);
+        last.iter().for_each(|last| self.note_taken(&address, last, holding.number()));
         self.seat((address, last), holding.id, holding.number(), holding.shares);
+    }
+
+    /// Has a payment with an earlier record date look at a leaver's `address`, which goes to the member with `number`.
+    fn note_taken(&mut self, address: &Address, last: &Departure, number: u64) {
+        if last.cause() == Cause::Left && last.number() != number {
+            self.note_left(address);
+        }
+    }
+
+    fn note_left(&mut self, address: &Address) {
+        MOVED_FROM.insert(address, &self.summary.revision);
+        self.counts.moves = Added(Some(self.counts.moves() + 1));
     }
 
     /// Lets a snapshot of an earlier revision be searched by the id that the member had then.
@@ -170,8 +184,7 @@ impl Edit {
                 MOVES.insert(&(number, revision), &from);
             }
             MOVES.insert(&(number, LATEST), &to);
-            MOVED_FROM.insert(&from, &revision);
-            self.counts.moves = Added(Some(self.counts.moves() + 1));
+            self.note_left(&from);
         }
     }
 }

@@ -20,7 +20,7 @@ use marrowgate_treasury_types::{
 pub use crate::cancels::Place;
 use crate::cancels::{self, Approval};
 use crate::layout::{Register, Term};
-use crate::record_dates::{self, Record};
+use crate::record_dates::{Keys, Record};
 use crate::{Added, history, page, waiting};
 
 #[collection]
@@ -301,20 +301,21 @@ impl<A: Action> Approvals<A> {
             })
         });
         let needs_record = action.has_record_date() && basis.is_current();
-        let fixed = (needs_record && was_known).then(|| record_dates::of(&id)).flatten();
+        let dated = needs_record.then(|| Keys::of(&action, id));
+        let fixed = dated.as_ref().and_then(Keys::record);
         let record = fixed.or(self.named).unwrap_or_else(|| Record::present(self.register));
         if let Some(named) = self.named {
             require!(needs_record, "this cannot go by a record date");
             named.require_like(record.register);
         }
         let is_officer = present.term.officers.addresses.contains(&context.caller);
-        if needs_record {
+        if let Some(dated) = &dated {
             require!(
                 fixed.is_some() || !had_record,
                 "this was proposed before, and lost its record date when it lapsed under rules 4. The \
                  board may have read the earlier rows, so propose it under a new id"
             );
-            record_dates::check(&id, record, basis.revision);
+            dated.check(record, basis.revision);
         }
         let mut approvers = standing.map_or(vec![], |(proposal, _)| proposal.approvers);
         if is_officer && self.is_approving && !approvers.contains(&context.caller) {
@@ -322,9 +323,7 @@ impl<A: Action> Approvals<A> {
         }
         let (approvals, threshold) = (approvers.len() as u8, present.term.officers.threshold);
         if approvals < threshold {
-            if needs_record && fixed.is_none() {
-                record_dates::fix(&id, record, |other| self.proposals.contains(&(key.0, *other)));
-            }
+            dated.inspect(|it| it.fix(record));
             let proposal = Proposal { id, action, approvers };
             let recorded = Basis {
                 revocations: basis.revocations.max(waiting::RECORDED_SINCE),
@@ -337,9 +336,7 @@ impl<A: Action> Approvals<A> {
             self.proposals.remove(&key);
         }
         // A snapshot that this call has opened stays readable.
-        if fixed.is_some() {
-            record_dates::free(&id);
-        }
+        dated.inspect(Keys::free);
         Decision::Done(take(action, Mandate { proposal: id, approvers, record }))
     }
 
@@ -409,9 +406,10 @@ impl<A: Action> Approvals<A> {
         self.stands(&present, &proposal_id(context().contract, present.term.number, action))
     }
 
-    /// The record date of the proposal of `action`, if one is pending or has lapsed in this term.
+    /// The record date of the proposal of `action`, if one is pending or has lapsed.
     pub fn record_of(&self, action: &A) -> Option<Record> {
-        record_dates::of(&proposal_id(context().contract, self.register.term().number, action))
+        let id = proposal_id(context().contract, self.register.term().number, action);
+        Keys::of(action, id).record()
     }
 
     /// What has changed under the approvals that were recorded `then`, for one that is `given` now.
@@ -467,7 +465,7 @@ impl<A: Action> Approvals<A> {
         self.proposals.remove(&key);
         self.abandon(&id);
         if proposal.action.has_record_date() {
-            record_dates::withdraw(&id);
+            Keys::of(&proposal.action, id).withdraw();
         }
         true
     }

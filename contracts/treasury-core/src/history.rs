@@ -7,7 +7,7 @@
 use marrowgate_sdk::cancelled_ms;
 use marrowgate_treasury_types::Basis;
 
-use crate::layout::{REVISION_MS, Register, TERM_MS};
+use crate::layout::{Register, TERM_MS};
 
 /// A tick of the stamps' clock is 2,048 ms, so that its 31 bits last until 2109.
 const TICK_BITS: u32 = 11;
@@ -20,7 +20,7 @@ pub(crate) fn stamp(time_ms: Option<u64>) -> u32 {
 /// The stamp of the latest event that gave the register this `revision`, the contract this count of `cancels`,
 /// or the officers their present term.
 pub(crate) fn latest_event(register: Register, revision: u64, cancels: u32) -> u32 {
-    let revised = REVISION_MS.at(register.0).get(&revision);
+    let revised = register.revised_ms(revision);
     let cancelled = cancels.checked_sub(1).and_then(|count| cancelled_ms(count.into()));
     stamp(revised.max(cancelled).max(TERM_MS.at(register.0).get()))
 }

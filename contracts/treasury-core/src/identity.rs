@@ -50,7 +50,7 @@ impl Person {
 
     /// Whoever made this departure from `address`.
     pub fn departed(address: Address, departure: &Departure) -> Self {
-        let is_followed = departure.time_ms().is_some();
+        let is_followed = departure.moment().is_some();
         Self { number: departure.number(), id: departure.id, address: Some(address), is_followed }
     }
 }
@@ -63,8 +63,9 @@ impl Register {
 
     /// Who had left `address` last when a member first came to it at `time_ms` or later, if one has.
     pub fn handover(self, address: Address, time_ms: u64) -> Option<Departure> {
-        let ((found, _), last) = HANDOVERS.at(self.0).iter_from(&(address, time_ms)).next()?;
-        (found == address).then_some(last)
+        let later = HANDOVERS.at(self.0).iter_from(&(address, time_ms));
+        let mut own = later.take_while(|((found, _), _)| *found == address);
+        own.find(|((_, came), _)| self.time_of(*came) >= time_ms).map(|(_, last)| last)
     }
 
     /// Whoever answers to `who`, or else last did.
@@ -117,13 +118,18 @@ impl Register {
 
     /// The row that `person` had in the register as it was `kept`.
     pub fn row_in(self, kept: Self, person: &Person) -> Claim {
+        self.row_knowing(kept, person, None)
+    }
+
+    /// The same for a caller who may have `found` the row that has their number, which spares a vote the search.
+    pub fn row_knowing(self, kept: Self, person: &Person, found: Option<Seat>) -> Claim {
         if !person.is_followed {
             let may_have_one = person.address.is_some() || kept.holding_of(person.id).is_some();
             let otherwise = if may_have_one { Claim::Unknown } else { Claim::Absent };
             return kept.exact_row(person).map_or(otherwise, Claim::Own);
         }
         let Some((summary, Added(counts))) = SUMMARY.at(kept.0).get() else { return Claim::Absent };
-        let own = self.own_row_in(kept, summary.revision, person);
+        let own = found.or_else(|| self.own_row_in(kept, summary.revision, person));
         match counts {
             Some(_) => own.map_or(Claim::Absent, Claim::Own),
             None => self.first_row_in(kept, person, own),

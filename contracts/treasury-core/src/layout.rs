@@ -11,6 +11,7 @@ use marrowgate_treasury_types::{
     CashOutTerms, Cause, MAX_PAGE, Member, Officers, Page, Post, Recovery, Stated, Summary, Who,
 };
 
+use crate::moments::Moment;
 use crate::{Added, Id};
 
 /// The members by address.
@@ -22,10 +23,10 @@ pub const ADDRESSES: Map<IdKey, Address> = Map::new(b'a');
 /// The last member to leave each address.
 #[collection]
 pub const FORMER: Map<Address, Departure> = Map::new(b'r');
-/// By an address and the time at which a member came to it: who had left it last. A vote that waited
+/// By an address and the moment at which a member came to it: who had left it last. A vote that waited
 /// meanwhile goes by that. It is written when [`FORMER`] loses that record.
 #[collection]
-pub const HANDOVERS: Map<(Address, u64), Departure> = Map::new(b'g');
+pub const HANDOVERS: Map<(Address, Moment), Departure> = Map::new(b'g');
 /// The last member to be taken out under each id.
 #[collection]
 pub const TRACES: Map<IdKey, Trace> = Map::new(b'l');
@@ -48,11 +49,11 @@ pub const STATED: Map<Address, Stated> = Map::new(b'J');
 /// By number: the addresses that have ever been stated as a member's lost keys.
 #[collection]
 pub const LOST_KEYS: Map<(u64, Address), ()> = Map::new(b'm');
-/// By a member's number, a height and a key: whether the key became theirs in that block or ceased to be, and
-/// the block's time. Only a member who has ever ceased to own a key has entries.
+/// By a member's number, a moment and a key: whether the key then became theirs or ceased to be, and that moment
+/// again. Rules 6 put a height in the key. Only a member who has ever ceased to own a key has entries.
 #[collection]
-pub const KEY_STATEMENTS: Map<(u64, (u64, Address)), (bool, u64)> = Map::new(b'-');
-/// By a height and a number: an id of the member who ceased to own a key in that block.
+pub const KEY_STATEMENTS: Map<(u64, (Moment, Address)), (bool, Moment)> = Map::new(b'-');
+/// By a height and a number: an id of a member who ceased to own a key, by a call that began in that block.
 #[collection]
 pub const DENIALS: Map<(u64, u64), Id> = Map::new(b'.');
 /// Stands for the revisions to come.
@@ -73,14 +74,17 @@ pub const LINKED_ADDRESSES: Map<(u64, Address), ()> = Map::new(b'K');
 /// The register as a whole.
 #[collection]
 pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
-/// By revision: how many members and shares the register had, and the block that changed it next. A
-/// running payout has the register of its start, which no view can read until it ends.
+/// By revision: how many members and shares the register had, and the block in which its next change
+/// began. A running payout has the register of its start, which no view can read until it ends.
 #[collection]
 pub const TOTALS: Map<u64, (u64, u128, u64)> = Map::new(b'S');
 /// The officers. The ledger reads them too, as the board of all three contracts.
 #[collection]
 pub const TERM: Value<Term> = Value::new(b'o');
-/// When the register reached each revision, since rules 6.
+/// The sender and the nonce of the call that made each revision, since rules 7. An import's chunks have none.
+#[collection]
+pub const MADE_BY: Map<u64, (Address, u64)> = Map::new(b'@');
+/// When the call began that made each revision, since rules 6.
 #[collection]
 pub const REVISION_MS: Map<u64, u64> = Map::new(b'A');
 /// When the officers last changed, if that was since rules 6.
@@ -122,8 +126,8 @@ pub struct Holding {
     pub id: Id,
     /// The member's number, unless the first release wrote this.
     pub number: Added<u64>,
-    /// When they came to the address, if another had left it last and no earlier release wrote this.
-    pub came_ms: Added<u64>,
+    /// The moment at which they came to the address, if another had left it last and no earlier release wrote this.
+    pub came_ms: Added<Moment>,
     /// The revision that last wrote the row, unless that was the first import or an earlier release.
     pub changed: Added<u64>,
 }
@@ -161,8 +165,8 @@ pub struct Departure {
 pub struct Detail {
     /// The member's number.
     pub number: u64,
-    /// When they left, or 0 if that was under the first release.
-    pub time_ms: u64,
+    /// The moment at which they left, or 0 if that was under the first release.
+    pub time_ms: Moment,
     /// Set if an earlier release took them out, and did not add them again.
     pub awaited_in: Option<u64>,
 }
@@ -180,8 +184,8 @@ impl Departure {
     }
 
     /// When they left, unless that was under the first release.
-    pub fn time_ms(&self) -> Option<u64> {
-        self.detail.0.map(|detail| detail.time_ms).filter(|&time_ms| time_ms > 0)
+    pub fn moment(&self) -> Option<Moment> {
+        self.detail.0.map(|detail| detail.time_ms).filter(|&moment| moment > 0)
     }
 }
 
@@ -208,7 +212,7 @@ pub struct Trace {
 pub struct Counts {
     /// The last number that was given out.
     pub numbers: u64,
-    /// When the revision last rose, or 0 if it has not since the first release.
+    /// When the call began that last raised the revision, or 0 if none has since the first release.
     pub changed_ms: u64,
     /// Only earlier releases used this.
     pub spell: u64,
@@ -399,7 +403,7 @@ impl Register {
 }
 
 /// When a block first held this call, or the end of time if it did not wait or is a view.
-fn waited_since_ms() -> u64 {
+pub(crate) fn waited_since_ms() -> u64 {
     let Context { held_ms, time_ms, .. } = context();
     if (1..time_ms).contains(&held_ms) { held_ms } else { u64::MAX }
 }

@@ -11,6 +11,7 @@ mod id;
 pub mod identity;
 pub mod labels;
 pub mod layout;
+pub mod moments;
 mod paging;
 pub mod panels;
 pub mod past;

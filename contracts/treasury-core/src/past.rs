@@ -34,7 +34,7 @@ impl Register {
         person.address == Some(address)
             || self
                 .departure(&address)
-                .is_some_and(|last| last.number() == person.number && last.time_ms().is_some())
+                .is_some_and(|last| last.number() == person.number && last.moment().is_some())
     }
 
     /// The row with the id and the address of `person`.

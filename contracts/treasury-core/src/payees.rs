@@ -4,10 +4,12 @@
 //! row would cost a quarter more. So the addresses that were left are merged in, in the rows' own order.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, Member, Payee, Who};
+use marrowgate_treasury_types::{Cause, HAS_NO_ADDRESS, Member, Payee, Who};
 
 use crate::identity::{Claim, Person};
-use crate::layout::{ADDRESSES, LATEST, MOVED_FROM, MOVES, Register, TRACES, key_of, member};
+use crate::layout::{
+    ADDRESSES, HOLDINGS, LATEST, MOVED_FROM, MOVES, Register, TRACES, key_of, member,
+};
 
 /// The first release recorded too little to tell whether a row is someone's.
 pub struct Unknown;
@@ -31,6 +33,7 @@ impl Forwarding {
     }
 
     /// The other address that whoever had `address` has got since. Ask in the order of the addresses.
+    /// It fails the call if they have left, and the board has since said that their address is another's.
     #[inline]
     pub fn of(&mut self, address: &Address) -> Option<Address> {
         let (next, _) = self.next.as_ref()?;
@@ -44,8 +47,10 @@ impl Forwarding {
         let (_, until) = self.next.filter(|(left, _)| left == address)?;
         self.next = later.next();
         (until >= self.revision).then_some(())?;
-        let (number, _) = self.then.owner_of(address)?;
-        MOVES.at(self.now.0).get(&(number, LATEST)).filter(|present| present != address)
+        let (number, Member { id, .. }) = self.then.owner_of(address)?;
+        let present = MOVES.at(self.now.0).get(&(number, LATEST)).unwrap_or(*address);
+        require!(!self.now.is_anothers(number, &present), "member {id} {HAS_NO_ADDRESS}");
+        (present != *address).then_some(present)
     }
 }
 
@@ -110,6 +115,17 @@ impl Register {
         match known.find(|it| person.is_followed && kept.is_at(person.number, it)) {
             None if matches!(claim, Claim::Unknown) => Err(Unknown),
             found => Ok(found),
+        }
+    }
+
+    /// Whether the last address of the member with `number` has since gone to another, or proved a lost key.
+    #[inline(never)]
+    fn is_anothers(self, number: u64, address: &Address) -> bool {
+        match HOLDINGS.at(self.0).get(address) {
+            Some(holding) => holding.number() != number,
+            None => self
+                .departure(address)
+                .is_some_and(|it| it.number() != number || it.cause.retires()),
         }
     }
 

@@ -1,21 +1,21 @@
 //! The register that a pending payment or ballot goes by: the one of the call that first proposed it.
 //!
-//! Officers approve by the rows that they have read under a proposal's id, so an id never gets a second
-//! record date. A proposal that lapses keeps its own for when it is made again. One that is revoked can be
-//! made again only while the register is as it was.
+//! Officers approve by the rows that they have read, so an action never gets a second record date. A proposal that
+//! lapses keeps its own for when it is made again, also to another board. One that is revoked can be made again
+//! only while the register is as it was.
 //!
-//! It is kept as a snapshot, which costs the same for any number of members. A change of officers ends
-//! every id and leaves no write, so each new record date frees a few of those.
+//! It is kept as a snapshot, which costs the same for any number of members.
 //!
 //! A record date can also be kept ahead of any proposal, under a name. A contract opens only its own snapshots, so
 //! the fund and the ballots each keep the present revision first, and the register then names it.
 
+use marrowgate_sdk::borsh::BorshSerialize;
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{ProposalId, RecordDate};
+use marrowgate_treasury_types::{ProposalId, RecordDate, proposal_id};
 
 use crate::layout::Register;
 
-/// The time of each proposal's record date.
+/// The time of each action's record date, by one of its [`Keys`].
 #[collection]
 const TIMES: Map<ProposalId, u64> = Map::new(b'3');
 /// The revision of the record date that each revoked proposal had.
@@ -27,8 +27,6 @@ pub const NAMED: Map<String, RecordDate> = Map::new(b'!');
 /// In the register: the time of the latest of those that has each revision.
 #[collection]
 pub const NAMED_TIMES: Map<u64, u64> = Map::new(b'/');
-/// How many older record dates a new one looks at.
-const SWEPT: usize = 3;
 
 /// A register, and the time at which it was so.
 #[derive(Clone, Copy)]
@@ -103,43 +101,54 @@ pub fn require_revision(register: Register, revision: u64) {
     require!(is_same, "the register has changed since this was signed: run the command again");
 }
 
-pub(crate) fn of(proposal: &ProposalId) -> Option<Record> {
-    TIMES.get(proposal).map(|time_ms| Record::kept(proposal, time_ms))
-}
+/// Where an action's record date is kept: under a hash that no term is part of, or else under its proposal's id, as
+/// rules 6 did.
+pub(crate) struct Keys([ProposalId; 2]);
 
-/// Gives a proposal its record date, and frees some of those whose proposal is no longer `known`.
-pub(crate) fn fix(proposal: &ProposalId, record: Record, known: impl Fn(&ProposalId) -> bool) {
-    // An id is a hash, so each call begins at another place.
-    let others: Vec<_> = TIMES.iter_from(proposal).chain(TIMES.iter()).take(SWEPT).collect();
-    others.iter().filter(|(other, _)| !known(other)).for_each(|(other, _)| free(other));
-    TIMES.insert(proposal, &record.time_ms);
-    record.keep(proposal);
-}
-
-/// Fails the call unless the proposal may go by `record`, for an approval that was `signed` at that revision.
-pub(crate) fn check(proposal: &ProposalId, record: Record, signed: u64) {
-    let revision = record.register.settled().revision;
-    require!(
-        REVISIONS.get(proposal).is_none_or(|earlier| earlier == revision),
-        "this was proposed before, and the register has changed since. The board may have read the \
-         earlier rows, so propose it under a new id"
-    );
-    require!(
-        revision <= signed,
-        "the register has changed since this was signed, so it would go by members whom its signer \
-         has not seen: send it again"
-    );
-}
-
-/// Frees a revoked proposal's record date, but remembers its revision.
-pub(crate) fn withdraw(proposal: &ProposalId) {
-    if let Some(record) = of(proposal) {
-        REVISIONS.insert(proposal, &record.register.summary().revision);
-        free(proposal);
+impl Keys {
+    pub(crate) fn of(action: &impl BorshSerialize, proposal: ProposalId) -> Self {
+        Self([proposal_id(context().contract, u32::MAX, action), proposal])
     }
-}
 
-pub(crate) fn free(proposal: &ProposalId) {
-    TIMES.remove(proposal);
-    Record::forget(proposal);
+    pub(crate) fn record(&self) -> Option<Record> {
+        self.0.iter().find_map(|key| Some(Record::kept(key, TIMES.get(key)?)))
+    }
+
+    pub(crate) fn fix(&self, record: Record) {
+        let [own, _] = &self.0;
+        if !TIMES.contains(own) {
+            TIMES.insert(own, &record.time_ms);
+            record.keep(own);
+        }
+    }
+
+    /// Fails the call unless the action may go by `record`, for an approval that was `signed` at that revision.
+    pub(crate) fn check(&self, record: Record, signed: u64) {
+        let revision = record.register.settled().revision;
+        require!(
+            self.0.iter().all(|key| REVISIONS.get(key).is_none_or(|earlier| earlier == revision)),
+            "this was proposed before, and the register has changed since. The board may have read the \
+             earlier rows, so propose it under a new id"
+        );
+        require!(
+            revision <= signed,
+            "the register has changed since this was signed, so it would go by members whom its signer \
+             has not seen: send it again"
+        );
+    }
+
+    /// Frees a revoked proposal's record date, but remembers its revision.
+    pub(crate) fn withdraw(&self) {
+        if let Some(record) = self.record() {
+            REVISIONS.insert(&self.0[0], &record.register.summary().revision);
+            self.free();
+        }
+    }
+
+    pub(crate) fn free(&self) {
+        for key in self.0.iter().filter(|key| TIMES.contains(key)) {
+            TIMES.remove(key);
+            Record::forget(key);
+        }
+    }
 }

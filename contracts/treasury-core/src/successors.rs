@@ -5,7 +5,7 @@
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Member, Stated};
 
-use crate::layout::{HANDOVERS, HOLDINGS, LOST_KEYS, Register, STATED};
+use crate::layout::{HANDOVERS, HOLDINGS, LOST_KEYS, Register, STATED, waited_since_ms};
 
 impl Register {
     /// The number and the row of the member or leaver to whom the successors of `address` lead, if any. It
@@ -25,6 +25,16 @@ impl Register {
             (address, next) = (successor, stated(&successor));
         }
         self.owner_of(&address).filter(|(number, _)| owner.is_none_or(|it| it == *number))
+    }
+
+    /// The member or leaver for whom `address` pays in this call. That is its owner, or else its heir if it was
+    /// retired while the call waited.
+    pub fn payer_at(self, address: &Address) -> Option<(u64, Member)> {
+        self.owner_of(address).or_else(|| {
+            let last = self.departure(address).filter(|it| it.cause.retires())?;
+            (self.time_of(last.moment()?) >= waited_since_ms()).then_some(())?;
+            self.heir_of(*address, last.number())
+        })
     }
 
     /// The number of the member whose key a retired `address` was, by the board's word or else by its last row.

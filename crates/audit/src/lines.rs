@@ -81,7 +81,7 @@ impl<'a> Boards<'a> {
 pub(super) struct Lines {
     /// No lane is empty.
     lanes: BTreeMap<(Address, Lane), VecDeque<TxId>>,
-    /// A call waits in its own contract's line, in that of a locked contract which it calls, or in one
+    /// A call waits in its own contract's line, in that of a locked contract which it calls or reads, or in one
     /// that is named by its id.
     waiting: BTreeMap<TxId, (Address, Lane)>,
     /// What the open calls have asked for that ask for memory.
@@ -153,7 +153,11 @@ impl Lines {
                 && self.memory_bytes.get(&id) > Some(&after.params().max_memory_bytes);
             self.join(call.contract, if is_large { Lane::Large } else { Lane::Long }, id);
         } else if let Some(contract) = other_line {
-            self.join(contract, Lane::Plain, id);
+            // A board's call that gives way waits among that contract's board's, and returns to those of its own.
+            let is_first = boards.states[1].rules() >= Rules::SEVENTH
+                && (lane == Lane::Board && contract == call.contract
+                    || boards.may_go_first(contract, receipt.sender, at)?);
+            self.join(contract, if is_first { Lane::Board } else { Lane::Plain }, id);
         } else if receipt.entry == Entry::Parked {
             let is_first = has_lanes && boards.may_go_first(call.contract, receipt.sender, at)?;
             let lane = if is_first { Lane::Board } else { Lane::Plain };

@@ -60,6 +60,11 @@ impl WaitArgs {
     pub(crate) async fn connect(&self, global: &Global) -> anyhow::Result<Client> {
         connect::connect_within(global, self.timeout).await
     }
+
+    /// Whether to go on with a wait that has `lasted` so long, and whose last progress is so long `ago`.
+    pub(crate) fn is_patient(&self, lasted: Duration, ago: Duration, params: &Params) -> bool {
+        self.timeout.map_or(ago < usual_stall(params), |limit| lasted < limit)
+    }
 }
 
 #[derive(clap::Args, Default)]
@@ -94,6 +99,10 @@ pub(crate) fn parse_coins(coins: &str, params: &Params) -> anyhow::Result<Amount
 }
 
 /// Returns when nothing has `moved` for as long as `limit`.
+fn usual_stall(params: &Params) -> Duration {
+    Duration::from_millis(STALL_MS.max(STALL_SLOTS * params.block_time_ms))
+}
+
 async fn stall(moved: &Notify, limit: Duration) {
     while timeout(limit, moved.notified()).await.is_ok() {}
 }
@@ -360,7 +369,7 @@ impl<'a> Session<'a> {
         tokio::select! {
             ended = ending => return ended,
             info = held.wait(), if until == Until::Held => return Ok(info.clone()),
-            () = stall(&moved, self.usual_stall()), if self.args.timeout.is_none() => {}
+            () = stall(&moved, usual_stall(&self.params)), if self.args.timeout.is_none() => {}
         }
         let last_seen = self
             .client
@@ -378,7 +387,8 @@ impl<'a> Session<'a> {
         moved: &Notify,
         work: impl Future<Output = Result<T, E>>,
     ) -> anyhow::Result<T> {
-        let limit = self.args.timeout.map_or(self.usual_stall(), |it| it.saturating_add(GRACE));
+        let limit =
+            self.args.timeout.map_or(usual_stall(&self.params), |it| it.saturating_add(GRACE));
         tokio::select! {
             done = work => done.map_err(Into::into),
             () = stall(moved, limit) => bail!(
@@ -386,10 +396,6 @@ impl<'a> Session<'a> {
                  see `marrowgate status`"
             ),
         }
-    }
-
-    fn usual_stall(&self) -> Duration {
-        Duration::from_millis(STALL_MS.max(STALL_SLOTS * self.params.block_time_ms))
     }
 
     /// Prints the transaction as the API shows it, with the fields of `extra` added to the JSON.

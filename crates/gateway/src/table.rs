@@ -277,7 +277,7 @@ pub(crate) const REGISTER: Methods = Methods {
         "proposals", "propose", "propose_on", "publish", "published", "recovery", "rehearse",
         "revoke", "revoke_all", "share_transfer", "staff", "stated", "summary",
         "take_over_from_rules_3", "times_taken_before", "totals_at", "upload", "void_earlier",
-        "was_replaced", "was_taken", "name_record_date", "record_dates",
+        "was_replaced", "was_taken", "name_record_date", "record_dates", "has_unaddressed",
     ],
 };
 

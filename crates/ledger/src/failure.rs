@@ -170,7 +170,7 @@ pub enum BadCall {
     )]
     TooLong { first_run: Units },
     #[error(
-        "it found a contract that it calls in the middle of an upgrade {times} times: send it again"
+        "it found a contract that it needs in the middle of an upgrade or another long call {times} times: send it again"
     )]
     KeptWaiting { times: u8 },
     #[error(

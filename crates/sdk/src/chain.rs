@@ -128,6 +128,20 @@ pub fn is_contract(address: &Address) -> bool {
     host::is_contract(&address.0)
 }
 
+/// The block in which a long call's writes took effect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Landing {
+    /// Its height.
+    pub height: u64,
+    /// Its time.
+    pub time_ms: u64,
+}
+
+/// When the call with this sender and nonce landed, if that was after the block of its start. It needs rules 7.
+pub fn landed_at(sender: &Address, nonce: u64) -> Option<Landing> {
+    host::landed_at(&sender.0, nonce).map(|[height, time_ms]| Landing { height, time_ms })
+}
+
 /// A stretch of time in which the chain made no block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Halt {

@@ -30,6 +30,8 @@ mod raw {
         fn origin(out: *mut [u64; 4]);
         fn is_contract(address: *const u8) -> u32;
         fn halt_at(time_ms: *const u64, out: *mut [u64; 2]) -> i32;
+        fn landed_at(sender: *const u8, nonce: *const u64, out: *mut [u64; 2]) -> i32;
+        fn give_way(store: u32);
         fn event(name: *const u8, name_len: usize, data: *const u8, data_len: usize);
         fn storage_get(store: u32, key: *const u8, key_len: usize, out: *mut u8, cap: usize) -> i32;
         fn storage_set(key: *const u8, key_len: usize, value: *const u8, value_len: usize);
@@ -87,6 +89,15 @@ pub(crate) fn is_contract(address: &[u8; 32]) -> bool {
 pub(crate) fn halt_at(time_ms: u64) -> Option<[u64; 2]> {
     let mut out = [0; 2];
     (unsafe { raw::halt_at(&time_ms, &mut out) } == 0).then_some(out)
+}
+
+pub(crate) fn landed_at(sender: &[u8; 32], nonce: u64) -> Option<[u64; 2]> {
+    let mut out = [0; 2];
+    (unsafe { raw::landed_at(sender.as_ptr(), &nonce, &mut out) } == 0).then_some(out)
+}
+
+pub(crate) fn give_way(store: u32) {
+    unsafe { raw::give_way(store) }
 }
 
 pub(crate) fn event(name: &str, data: &[u8]) {

@@ -54,8 +54,8 @@ pub use payment::{
 pub use payment_name::{BadNewName, MAX_TITLE_BYTES, check_new_name, check_title};
 pub use pot::{Pot, Pots};
 pub use register::{
-    Cause, Change, Former, Identity, LEAVER_LOST_KEY, MAX_AMENDMENTS, Member, Recovery,
-    RegisterAction, Stated, Summary, Who,
+    Cause, Change, Former, HAS_NO_ADDRESS, Identity, LEAVER_LOST_KEY, MAX_AMENDMENTS, Member,
+    Recovery, RegisterAction, Stated, Summary, Who,
 };
 pub use secret::{
     CastVote, Confirmation, MAX_TRUSTEES, Meeting, Opening, Panel, Round, SEALED_PREFIX,

@@ -109,6 +109,11 @@ impl PaymentKind {
         )
     }
 
+    /// Whether it does that, or credits their cash-outs again.
+    pub fn credits_members(self) -> bool {
+        self.pays_members() || matches!(self, Self::Returns { .. })
+    }
+
     /// The one address that it pays, if it is a withdrawal.
     pub fn recipient(self) -> Option<Address> {
         match self {

@@ -8,6 +8,10 @@ use crate::{Batch, CashOutTerms, Digest, Import, Officers, Role, ShareTransfer};
 pub const LEAVER_LOST_KEY: &str = "If a leaver has lost their key, bring them back with `treasury \
     readmit --shares 0`, give them a new one with `treasury rekey`, and remove them again";
 
+/// Follows a member's id in the refusal of a payout that has a row for them.
+pub const HAS_NO_ADDRESS: &str = "has left, and their address has since proved to be another's. Give them one \
+    with `treasury readmit --shares 0 --address`, remove them again, and then pay";
+
 /// The most changes in one [`RegisterAction::Amend`]. More go in an import.
 pub const MAX_AMENDMENTS: usize = 32;
 

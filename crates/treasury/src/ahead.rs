@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::BorshDeserialize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
-use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
+use marrowgate_client::api::{CallRequest, Level, SignedTransaction, Simulation, TxStatus};
 use marrowgate_treasury_types::{IS_LOST, IS_REVOKED, proposal_id, skeleton};
 use marrowgate_types::{Action, Address, Amount, Body, Call, Height, Nonce, Rules, TxId};
 
@@ -24,7 +24,7 @@ pub struct Ahead {
     pub balance: Amount,
     /// Set if that is unknown, because the size of a grant that runs is. The balance is then 0.
     pub is_balance_unknown: bool,
-    /// The dividend or grant that runs, if one does.
+    /// The payment that runs, if it pays members or their returned cash-outs.
     pub running: Option<RunningPayout>,
     /// Each with its call, in the order in which they are made.
     pub payments: Vec<(Order, TxId)>,
@@ -55,9 +55,9 @@ pub struct RunningPayout {
     pub order: Order,
     /// Its call.
     pub call: TxId,
-    /// Whether the register is known to be as it was at the start.
-    pub has_present_register: bool,
-    /// Whether it is known to be as it was on the record date too.
+    /// The block in which that began.
+    pub started: Height,
+    /// Whether the register is known to be as it was at the start and on the record date.
     pub has_present_shares: bool,
     /// How many members and shares it pays, unless an earlier release recorded too little.
     pub totals: Option<(u64, u128)>,
@@ -78,12 +78,18 @@ impl Ahead {
         self.proposals.values().map(|(order, _)| order)
     }
 
+    /// The payouts to members that have yet to begin, each with its call.
+    pub fn waiting_payouts(&self) -> impl Iterator<Item = &(Order, TxId)> {
+        let running = self.running.as_ref().map(|it| it.call);
+        self.payments.iter().filter(move |it| it.0.kind.credits_members() && Some(it.1) != running)
+    }
+
     /// Goes through the fund's line as the fund will, if nothing is cancelled.
     pub async fn read(reader: &Reader) -> Result<Self, Error> {
         let (client, fund) = (&reader.client().at(Level::Confirmed), reader.treasury().fund);
         let reader = Reader::new(client, reader.treasury());
         let officers = reader.officers().await?;
-        let line = line(client, fund, &officers.addresses).await?;
+        let line = line(&reader, &officers.addresses).await?;
         let standing = |it: Proposal<FundAction>| {
             (it.id, (it.action.order, BTreeSet::from_iter(it.approvers)))
         };
@@ -193,7 +199,16 @@ impl Ahead {
         given: Option<Basis>,
     ) -> Result<Amount, Error> {
         if !order.kind.pays_members() {
-            return Ok(order.cost(0).min(self.balance));
+            let cost = order.cost(0).min(self.balance);
+            let (has_present_shares, totals) = (false, None);
+            self.running = order.kind.credits_members().then_some(RunningPayout {
+                order,
+                call,
+                started,
+                has_present_shares,
+                totals,
+            });
+            return Ok(cost);
         }
         let at_start = match given {
             Some(basis) => reader.totals_at(basis.revision, started).await?,
@@ -206,8 +221,7 @@ impl Ahead {
         self.is_balance_unknown = order.kind == PaymentKind::Grant && totals.is_none();
         let cost = self.cost_among(&order, totals.map_or(u64::MAX, |(members, _)| members));
         let has_present_shares = has_present_register && record.revision == self.basis.revision;
-        self.running =
-            Some(RunningPayout { order, call, has_present_register, has_present_shares, totals });
+        self.running = Some(RunningPayout { order, call, started, has_present_shares, totals });
         Ok(cost.min(self.balance))
     }
 
@@ -342,11 +356,20 @@ async fn trial(client: &Client, sender: Address, call: &Call) -> Result<Simulati
 
 /// The call `id` with its sender, if the node still has it.
 pub async fn sent(client: &Client, id: TxId) -> Result<Option<(Address, Call)>, Error> {
-    let signed = client.signed_transaction(id).await?;
-    Ok(match signed.map(|it| it.transaction.into_parts().0) {
-        Some(Body { sender, action: Action::Call(call), .. }) => Some((sender, call)),
+    Ok(client.signed_transaction(id).await?.and_then(call_in))
+}
+
+/// The same for one that is known to run or wait, which a node must not pass over. An upgrade gives none.
+pub(crate) async fn live_call(client: &Client, id: TxId) -> Result<Option<(Address, Call)>, Error> {
+    let signed = client.signed_transaction(id).await?.ok_or(Error::UnknownCall(id))?;
+    Ok(call_in(signed))
+}
+
+fn call_in(signed: SignedTransaction) -> Option<(Address, Call)> {
+    match signed.transaction.into_parts().0 {
+        Body { sender, action: Action::Call(call), .. } => Some((sender, call)),
         _ => None,
-    })
+    }
 }
 
 /// What `read` finds for each of `keys`.
@@ -358,21 +381,34 @@ async fn read_all<K, T, F: Future<Output = Result<Option<T>, Error>>>(
     Ok(found.into_iter().flatten().collect())
 }
 
-/// The call that runs at `fund` and the officers' that wait there, in order.
-async fn line(client: &Client, fund: Address, officers: &[Address]) -> Result<Vec<InLine>, Error> {
-    let mut ids = BTreeSet::new();
-    for &officer in officers {
-        let calls = client.open_calls(officer).await?.calls.into_iter();
-        ids.extend(calls.filter(|it| it.contract == fund).map(|it| it.id));
+impl Reader {
+    /// The calls of these `senders` to `contract` that run or wait.
+    pub async fn open_calls_at(
+        &self,
+        contract: Address,
+        senders: &[Address],
+    ) -> Result<BTreeSet<TxId>, Error> {
+        let of = async |&sender| Ok(Some(self.client().open_calls(sender).await?.calls));
+        let calls = read_all(senders, of).await?.into_iter().flatten();
+        Ok(calls.filter(|it| it.contract == contract).map(|it| it.id).collect())
     }
+}
+
+/// The call that runs at the fund and the officers' that wait to, in order.
+async fn line(reader: &Reader, officers: &[Address]) -> Result<Vec<InLine>, Error> {
+    let (client, fund) = (reader.client(), reader.treasury().fund);
+    let mut ids = reader.open_calls_at(fund, officers).await?;
     // Its sender may be an officer no longer.
     ids.extend(client.account(fund).await?.computation);
     let mut calls = read_all(ids, async |id| {
-        let live = client.transaction(id).await?.filter(|call| !call.status.has_ended());
-        let Some(live) = live else { return Ok(None) };
+        let live = client.transaction(id).await?.ok_or(Error::UnknownCall(id))?;
+        if live.status.has_ended() {
+            return Ok(None);
+        }
         let started = live.started_height.filter(|_| live.status == TxStatus::Running);
-        let place = live.waiting.map(|it| it.place);
-        Ok(sent(client, id)
+        // One that has given way waits in the register's line, and those in the fund's pass it.
+        let place = live.waiting.map(|it| (it.contract != fund, it.place));
+        Ok(live_call(client, id)
             .await?
             .map(|(sender, call)| (place, InLine { id, sender, call, started })))
     })

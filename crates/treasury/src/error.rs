@@ -34,6 +34,11 @@ pub enum Error {
          see `marrowgate status {call}`, and wait for it or cancel it"
     )]
     UnderWay { id: String, call: TxId },
+    #[error(
+        "this node cannot tell what transaction {0} does, which runs or waits at the treasury, since it has only just \
+         caught up: use another node, or try again in a few minutes"
+    )]
+    UnknownCall(TxId),
     #[error("{0:?} was already paid, with other rows or terms: use a new id")]
     PaidOtherwise(String),
     #[error(

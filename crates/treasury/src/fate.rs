@@ -4,7 +4,7 @@ use marrowgate_client::api::Level;
 use marrowgate_treasury_types::proposal_id;
 use marrowgate_types::{Address, TxId};
 
-use crate::ahead::{action_on, sent};
+use crate::ahead::{action_on, live_call, sent};
 use crate::attempt::approved_by;
 use crate::reader::view;
 use crate::{
@@ -38,6 +38,22 @@ impl Reader {
         Ok((proposal_id(fund, basis.term, &action_on(order, basis)), basis.term))
     }
 
+    /// Whether `action` was pending when the officers changed. Before rules 7 it lost its record date then.
+    pub async fn has_lapsed_with_a_board(
+        &self,
+        part: Part,
+        action: &impl borsh::BorshSerialize,
+    ) -> Result<bool, Error> {
+        let contract = self.treasury().address_of(part);
+        for term in 0..self.basis(contract).await?.term {
+            let proposal = proposal_id(contract, term, action);
+            if self.recorded_fate(part, proposal).await? == Fate::Lapsed {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What one contract's storage says of a proposal. It knows of no call that is running.
     pub async fn recorded_fate(&self, part: Part, id: ProposalId) -> Result<Fate, Error> {
         match view(self.client(), self.treasury().address_of(part), "fate", &id).await {
@@ -68,7 +84,7 @@ impl Reader {
         let client = self.client();
         let running = client.account(self.treasury().address_of(part)).await?.computation;
         let Some(id) = running else { return Ok(false) };
-        let approved = sent(client, id).await?.and_then(|(_, call)| approved_by(&call, part));
+        let approved = live_call(client, id).await?.and_then(|(_, call)| approved_by(&call, part));
         Ok(approved == Some(proposal) && !self.only_approves(id).await?)
     }
 

@@ -3,7 +3,11 @@
 //! When an invitation expires, the board may empty each account that it covers. So the accounts that it
 //! covers and those that get a link both come from this one list. No import gives a joiner any of them.
 
-use crate::{Error, Reader, account_number};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::{Error, Former, Reader, Who, account_number};
+
+const LOOKUPS_AT_ONCE: usize = 16;
 
 /// The accounts, each with a name for whoever has it or had it last.
 #[derive(Default)]
@@ -25,14 +29,16 @@ impl Invitees {
         }
         // Read last, so that it has whoever has left meanwhile.
         let present = all.accounts.len();
-        for former in reader.former().await? {
-            if let Some(number @ 1..) = account_number(reader.treasury().register, former.address)
-                && all.accounts[..present].binary_search_by_key(&number, |it| it.0).is_err()
-            {
-                // The bare id may be a newcomer's by now, who must not be sent this link.
-                all.push(number, &format!("{} (former)", former.id));
-            }
-        }
+        let left = reader.former().await?.into_iter().filter_map(|former| {
+            let number = account_number(reader.treasury().register, former.address)?;
+            let is_held = all.accounts[..present].binary_search_by_key(&number, |it| it.0).is_ok();
+            (number > 0 && !is_held).then_some((number, former))
+        });
+        let lookups = Vec::from_iter(left)
+            .into_iter()
+            .map(async |(number, former)| Ok::<_, Error>((number, name_of(reader, former).await?)));
+        let names: Vec<_> = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        names.iter().for_each(|(number, name)| all.push(*number, name));
         all.accounts.sort_unstable();
         Ok(all)
     }
@@ -48,4 +54,18 @@ impl Invitees {
         let name = |length: u8, start| &self.names[start..][..length.into()];
         self.accounts.iter().map(move |&(number, length, start)| (number, name(length, start)))
     }
+}
+
+/// The name of an account that its member has left. The id that they had then may be another's by now, who must
+/// not be sent its link. So it has their present id, and names a leaver's only while no other has had that since.
+async fn name_of(reader: &Reader, Former { address, id, .. }: Former) -> Result<String, Error> {
+    let owner = reader.identity(&Who::Address(address)).await?;
+    if let Some(member) = owner.as_ref().and_then(|it| it.member.as_ref()) {
+        return Ok(format!("{} (former)", member.id));
+    }
+    let latest = reader.identity(&Who::Id(id.clone())).await?;
+    Ok(match latest.map(|it| it.number) == owner.map(|it| it.number) {
+        true => format!("{id} (former)"),
+        false => format!("a leaver whose id was {id} (former)"),
+    })
 }

@@ -50,6 +50,7 @@ mod table;
 mod taken_out;
 pub mod totals;
 mod twins;
+mod unaddressed;
 pub mod units;
 mod voting;
 
@@ -75,14 +76,14 @@ pub use marrowgate_treasury_types::{
     BEYOND_REGISTRAR, BadName, Ballot, BallotAction, BallotDetails, BallotResult, BallotRules,
     BankPart, BankRun, Banked, Basis, Batch, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms,
     Cause, Change, Chunk, Count, Decision, Digest, Due, Excerpt, Fate, Former, FundAction,
-    HAS_NO_OWNER, Identity, Import, LEAVER_LOST_KEY, LastVote, List, ListChunk, ListRow,
-    LoadedChunk, MAX_AMENDMENTS, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES, MAX_PIECE_BYTES,
-    MAX_RETURNS, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Origin, Page,
-    Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post, Pot, Pots, Proposal,
-    ProposalId, Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction, Role, Row,
-    ShareTransfer, Slate, Stamp, Standing, Stated, StatementLine, Summary, Tally, Terms, Upload,
-    Who, check_label, check_name, check_new_name, check_title, likeness, share_of, skeleton,
-    spaced_skeleton,
+    HAS_NO_ADDRESS, HAS_NO_OWNER, Identity, Import, LEAVER_LOST_KEY, LastVote, List, ListChunk,
+    ListRow, LoadedChunk, MAX_AMENDMENTS, MAX_BATCH_CHANGES, MAX_ID_BYTES, MAX_NOTE_BYTES,
+    MAX_PIECE_BYTES, MAX_RETURNS, MAX_SEATS, Member, NO_UNPAID_RECOVERY, NOBODY, Officers, Order,
+    Origin, Page, Particulars, Payee, Payment, PaymentKind, Piece, Portion, Post, Pot, Pots,
+    Proposal, ProposalId, Prospect, Question, Quorum, Quota, RecordDate, Recovery, RegisterAction,
+    Role, Row, ShareTransfer, Slate, Stamp, Standing, Stated, StatementLine, Summary, Tally, Terms,
+    Upload, Who, check_label, check_name, check_new_name, check_title, likeness, share_of,
+    skeleton, spaced_skeleton,
 };
 pub use new_accounts::NewAccounts;
 pub use pairing::RowChanges;

@@ -26,6 +26,7 @@ use std::sync::Arc;
 
 pub(crate) use self::error::BadRows;
 pub use self::error::{BadRow, Mistake, SheetErrors};
+pub use self::id::joined;
 pub(crate) use self::id::stands_for_none;
 pub use self::records::Source;
 pub use self::suspects::{Suspect, Suspects};

@@ -110,6 +110,12 @@ pub fn paying(paid: &Order, prospect: &Prospect) -> Units {
     order(paid, members) + Units(moves * PER_MOVE + later_moves * PER_LATER_MOVE)
 }
 
+/// The same if `more` members get another address before the payout begins.
+pub fn paying_after(paid: &Order, prospect: &Prospect, more: u64) -> Units {
+    let (moves, later_moves) = (prospect.moves + more, prospect.later_moves + more);
+    paying(paid, &Prospect { moves, later_moves, ..*prospect })
+}
+
 /// The most that a tally among this many members takes, in a ballot with one seat and no slate.
 pub fn tally(members: u64) -> Units {
     PROPOSAL + Units(members.div_ceil(100) * TALLY_PER_HUNDRED)
@@ -144,6 +150,11 @@ pub fn register_action(action: &RegisterAction) -> Units {
 /// The most that an amendment of this many changes takes.
 pub fn amendment(changes: usize) -> Units {
     PROPOSAL + Units(changes as u64 * PER_CHANGE)
+}
+
+/// Whether a call that makes this many changes may outlast its first run.
+pub fn may_be_long(changes: usize, params: &Params) -> bool {
+    SHORT + Units(changes as u64 * PER_CHANGE) > params.first_run_units()
 }
 
 /// Closing a run of `count` cash-outs reads up to 256 of them, and a sum for every 256.

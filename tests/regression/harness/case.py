@@ -22,6 +22,7 @@ ROOT = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ["MARROWGATE"])
 CONTROL = "--control" in sys.argv
 RULES_5 = "--rules-5" in sys.argv
+RULES_6 = "--rules-6" in sys.argv
 """Release 0.5.0 makes each network's genesis, so that the binary under test runs a chain of rules 5."""
 WORK = Path(tempfile.mkdtemp())
 BEGAN = time.time()

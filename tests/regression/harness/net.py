@@ -17,12 +17,14 @@ from harness.addresses import someone
 from harness.case import (
     BINARY,
     RULES_5,
+    RULES_6,
     WORK,
     broken,
     capture,
     fifth_release,
     say,
     sh,
+    sixth_release,
     spawn,
     until,
     wait_for,
@@ -60,7 +62,8 @@ class Net:
         # What each node was last started with, and the folders of marks that are not the usual one.
         self.wrappers: dict[int, tuple[object, ...]] = {}
         self.marks: dict[int, object] = {}
-        self.binary = fifth_release() if RULES_5 and binary == BINARY else binary
+        if binary == BINARY and (RULES_5 or RULES_6):
+            self.binary = fifth_release() if RULES_5 else sixth_release()
         self.make_homes([f"--block-time={block_time}", *(f"--set={it}" for it in sets)], settings)
         self.binary = binary
         if "REGRESSION_REPLACED" in os.environ and binary == BINARY:

@@ -6,7 +6,8 @@
 use marrowgate_types::{Address, Amount, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
-use crate::failure::BadUpgrade;
+use crate::engine::scheduler::giving_way::{self, Precedence};
+use crate::failure::{BadCall, BadUpgrade};
 use crate::runtime::execution::{Ending, Execution, FrozenPages, frozen_effects, frozen_input};
 use crate::runtime::host::{Effects, Host};
 use crate::runtime::nest::{Blocker, Nest, Nested, Staged};
@@ -29,6 +30,8 @@ pub(crate) enum FirstRun {
     Long(Box<Execution>),
     /// It has left no trace, because it calls a contract which an upgrade of earlier rules has locked.
     Blocked(Blocker),
+    /// It has left no trace, because it has asked to let others go first.
+    GivesWay(Precedence),
 }
 
 impl Block {
@@ -123,6 +126,20 @@ impl Block {
             execution.spend(&mut self.effort, for_size);
             ending.map_or(Nested::Long, |ending| Nested::Ended(ending, execution.fuel_used()))
         };
+        if let Some(store) = execution.host.gives_way_in.filter(|_| request.upgrade.is_none())
+            && let Some(to) = giving_way::precedence(&mut self.world, call, store)?
+        {
+            if call.needs.times_blocked < giving_way::MOST_TIMES {
+                return Ok(FirstRun::GivesWay(to));
+            }
+            progress.fuel = self.first_step.min(max_units.to_fuel());
+            let times = giving_way::MOST_TIMES + 1;
+            return self.fail_at_once(
+                call,
+                progress,
+                Cause::CannotCall(BadCall::KeptWaiting { times }),
+            );
+        }
         match nested {
             Nested::Long => Ok(FirstRun::Long(Box::new(execution))),
             Nested::Blocked(blocker) => {
@@ -277,6 +294,10 @@ impl Block {
             return self.fail(call, entry, progress, effects, cause.into());
         }
         self.write_storage(call.contract, |storage| stores.land(storage))?;
+        if self.world.rulebook.dates_landings && context.height < self.world.height {
+            let landed = (self.world.height, self.world.time);
+            self.world.facts.add_landing((call.sender, call.nonce), landed)?;
+        }
         if let Some(code) = upgrade {
             self.land_upgrade(call, entry, code)?;
         } else if code_hash != self.world.contract(call.contract)?.code.hash {

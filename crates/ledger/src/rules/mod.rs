@@ -78,6 +78,9 @@ pub(crate) struct Rulebook {
     pub(crate) names_sponsor_limit: bool,
     /// Whether a transaction can have [conditions](Conditions), and an order must name its basis.
     pub(crate) has_conditions: bool,
+    /// Whether the ledger records [when a long call lands](crate::world::landings), and a board's call can
+    /// [give way](crate::engine::scheduler::giving_way) to one.
+    pub(crate) dates_landings: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -106,6 +109,7 @@ const FIRST: Rulebook = Rulebook {
     follows_new_params: false,
     names_sponsor_limit: false,
     has_conditions: false,
+    dates_landings: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -164,7 +168,14 @@ const SIXTH: Rulebook = Rulebook {
     ..FIFTH
 };
 
-const SEVENTH: Rulebook = Rulebook { rules: Rules::SEVENTH, calls: calls::SEVENTH, ..SIXTH };
+const SEVENTH: Rulebook = Rulebook {
+    rules: Rules::SEVENTH,
+    calls: calls::SEVENTH,
+    // Up to `give_way`.
+    imports: 37,
+    dates_landings: true,
+    ..SIXTH
+};
 
 /// It raises one price, so that a node which ran a call under other rules would find another root.
 #[cfg(debug_assertions)]

@@ -130,6 +130,8 @@ pub(crate) struct Host {
     pub(crate) first_run: Units,
     /// What it has paid for other contracts since its effort was last counted. They count their own.
     pub(crate) fuel_of_callees: Fuel,
+    /// The store in which it has last asked to give way. That counts only in a first run, so it is not frozen.
+    pub(crate) gives_way_in: Option<u32>,
     pub(crate) exchange: Option<Exchange>,
     /// What the contracts that it has called have done, once its first run has ended.
     pub(crate) staged: Staged,
@@ -198,6 +200,8 @@ imports! {
     token_supply(2) -> false,
     token_next(3) -> true,
     token_accept(1) -> true,
+    landed_at(3) -> true,
+    give_way(1) -> false,
 }
 
 pub(crate) fn imports_any(module: &Module, is_sought: impl Fn(&str) -> bool) -> bool {
@@ -256,6 +260,7 @@ impl Host {
             may_call: false,
             first_run,
             fuel_of_callees: Fuel::ZERO,
+            gives_way_in: None,
             exchange: None,
             staged: Staged::default(),
             prints: None,
@@ -429,6 +434,24 @@ impl Host {
         let time = Timestamp(u64::from_le_bytes(guest.read_array(time)?));
         let Some(halt) = self.outlook().facts.halt_at(time)? else { return Ok(ABSENT) };
         guest.write(out, &encode(&halt))?;
+        Ok(0)
+    }
+
+    fn landed_at(&mut self, [sender, nonce, out]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(self.prices().read.base)?;
+        self.lookups.count_account();
+        let sender = Address(guest.read_array(sender)?);
+        let nonce = Nonce(u64::from_le_bytes(guest.read_array(nonce)?));
+        let Some(landed) = self.outlook().facts.landing((sender, nonce))? else {
+            return Ok(ABSENT);
+        };
+        guest.write(out, &landed)?;
+        Ok(0)
+    }
+
+    fn give_way(&mut self, [store]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(self.prices().read.base)?;
+        self.gives_way_in = Some(self.store(store)?);
         Ok(0)
     }
 

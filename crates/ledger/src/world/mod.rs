@@ -26,6 +26,7 @@ pub(crate) mod debts;
 pub(crate) mod facts;
 pub(crate) mod guardians;
 pub(crate) mod keyrings;
+mod landings;
 pub(crate) mod layers;
 pub(crate) mod lines;
 pub(crate) mod namesakes;
@@ -341,7 +342,20 @@ impl World {
     pub(crate) fn is_reserved(&mut self, call: &Prepaid) -> Result<bool> {
         let began_on_board = call.has(Flags::BEGAN_ON_BOARD);
         Ok(began_on_board && self.charter.reservation(call.contract).is_some()
-            || self.reservation(call.contract, call.sender)?.is_some())
+            || self.reservation(call.contract, call.sender)?.is_some()
+            || began_on_board && self.keeps_a_reserved_board(call.contract)?)
+    }
+
+    /// Whether a reserved contract's board lies in `keeper`. Its calls may give way to that board's there.
+    fn keeps_a_reserved_board(&mut self, keeper: Address) -> Result<bool> {
+        let charter = self.rulebook.dates_landings.then(|| self.charter.clone());
+        for &contract in charter.iter().flat_map(|it| it.reservations.iter().flatten()) {
+            let board = self.contracts.get(contract.0)?.and_then(|row| row.board(contract));
+            if board.is_some_and(|(found, _)| found == Some(keeper)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The computation that holds a contract's lock.

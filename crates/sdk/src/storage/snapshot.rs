@@ -29,6 +29,12 @@ impl Snapshot {
         Self { store: host::snapshot_start() }
     }
 
+    /// Has a board member's call begin anew once others have ended: for a named contract, a long call of its
+    /// board, and for [`Self::OWN`], the calls that this one has passed. It works only in a first run, and needs rules 7.
+    pub fn give_way(self) {
+        host::give_way(self.store);
+    }
+
     /// Keeps the snapshot for later calls, at a cost that does not depend on its size.
     pub fn keep(self, key: &impl Key) {
         host::snapshot_keep(self.store, KeyBytes::of(KEPT_PREFIX, key).as_slice());

@@ -101,6 +101,14 @@ impl Request<'_> {
         self.draft_with(fund, records, plans, (salt, made_ms)).await
     }
 
+    /// The revision of the record date that an earlier draft has given a dividend with this id.
+    pub async fn drafted_revision(&self, fund: &impl Fund) -> Result<Option<u64>> {
+        let uploads: Vec<Upload> = fund.view("uploads", &self.id).await?;
+        let dividends = uploads.into_iter().filter(|it| it.order.kind.terms().is_some());
+        let latest = dividends.max_by_key(|it| it.time_ms);
+        Ok(latest.and_then(|it| it.order.kind.upload()).map(|list| list.revision))
+    }
+
     async fn draft_with(
         &self,
         fund: &impl Fund,
@@ -113,7 +121,9 @@ impl Request<'_> {
         }
         let (check, present) = (self.instruction.checker()?, holders.list().revision);
         let (amount, due, revision) = match self.rows {
-            Rows::Dividend(amount, terms) => (amount, Due::Shares(terms), present),
+            Rows::Dividend(amount, terms) => {
+                (amount, Due::Shares(terms), self.drafted_revision(fund).await?.unwrap_or(present))
+            }
             Rows::DatedDividend(amount, terms, revision) => (amount, Due::Shares(terms), revision),
             Rows::List(listed) => (listed.total(), Due::Listed, present),
             // What the pot holds is asked anew for each order.
@@ -146,8 +156,8 @@ impl Request<'_> {
             add(entry, position)
         };
         match (self.rows, list) {
-            (Rows::Dividend(amount, terms), _) => {
-                each_share(fund, (amount, terms), (present, false), add_by_address).await?;
+            (Rows::Dividend(amount, terms), _) if revision == present => {
+                each_share(fund, (amount, terms), (present, None), add_by_address).await?;
             }
             (Rows::List(_), list) => {
                 let list =
@@ -167,10 +177,10 @@ impl Request<'_> {
                 }
             }
             // These rows have the addresses of an earlier day, so they meet the details by number.
-            (Rows::DatedDividend(amount, terms, revision), _) => {
+            (Rows::Dividend(amount, terms) | Rows::DatedDividend(amount, terms, _), _) => {
                 let position_of = by_number(fund, holders).await?;
                 let add = |it: Entry| add(it.clone(), position_of(it.number));
-                each_share(fund, (amount, terms), (revision, true), add).await?;
+                each_share(fund, (amount, terms), (revision, Some(self.id)), add).await?;
             }
             (Rows::Returns(returns), _) => {
                 let position_of = by_number(fund, holders).await?;
@@ -198,23 +208,24 @@ fn of_today(amount: Amount, terms: Terms) -> Order {
     Order { id: String::new(), kind: PaymentKind::dividend(terms), amount }
 }
 
-/// Hands over each member's part of a dividend, in a register that `is_named` as a record date or else must keep
-/// this `revision`.
+/// Hands over each member's part of a dividend, by the record date with this `revision` if that was kept for the
+/// dividend `id`. Otherwise the register must keep that revision.
 async fn each_share(
     fund: &impl Fund,
     (amount, terms): (Amount, Terms),
-    (revision, is_named): (u64, bool),
+    (revision, id): (u64, Option<&str>),
     mut visit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
-    let order = of_today(amount, terms);
-    let mut from = if is_named {
+    let is_kept = id.is_some();
+    let order = Order { id: id.unwrap_or_default().into(), ..of_today(amount, terms) };
+    let mut from = if is_kept {
         Some(None)
     } else {
         each_stored(fund, (amount, terms), revision, &mut visit).await?.map(Some)
     };
     while let Some(first) = from {
         let input = (&order, first, Some(MAX_PAGE));
-        let page: Page<Row> = match is_named {
+        let page: Page<Row> = match is_kept {
             true => fund.view("rows_by_record", &(input, revision, false)).await?,
             false => fund.view("rows_to_pay", &input).await?,
         };

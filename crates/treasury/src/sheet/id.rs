@@ -16,8 +16,7 @@ pub(super) fn read(cell: &str) -> Result<String, Mistake> {
     } else {
         unescape(cell)
     };
-    // Programs differ in how they store an accent, and the same id must stay the same member.
-    let id: String = if cell.is_ascii() { cell.into() } else { cell.nfc().collect() };
+    let id = joined(cell);
     if id.contains(char::REPLACEMENT_CHARACTER) {
         return Err(Mistake::IdNotUtf8(id));
     }
@@ -25,6 +24,12 @@ pub(super) fn read(cell: &str) -> Result<String, Mistake> {
         return Err(Mistake::Id(id, why));
     }
     Ok(id)
+}
+
+/// An id with each accent joined to its letter. Programs differ in how they store those, and the same id must stay
+/// the same member.
+pub fn joined(id: &str) -> String {
+    if id.is_ascii() { id.into() } else { id.nfc().collect() }
 }
 
 /// Whether the cell is what a program or a clerk writes for a value that is missing.

@@ -74,6 +74,8 @@ struct Timeline {
     shares: Each<u64>,
     /// The dues of each payout that has landed.
     paid: BTreeMap<String, Each<u128>>,
+    /// The shares when each dividend by bank was first uploaded, which is its record date.
+    dated: BTreeMap<String, Each<u64>>,
     /// The board's own record of the account at which it last paid each person.
     approved: Each<Option<String>>,
 }
@@ -113,6 +115,7 @@ impl Town {
             keys: std::array::from_fn(|it| key(it, 0)),
             shares: std::array::from_fn(|it| it as u64),
             paid: BTreeMap::new(),
+            dated: BTreeMap::new(),
             approved: Default::default(),
         };
         Self {
@@ -223,6 +226,9 @@ impl Town {
             }
             // The register may have changed since a command that died made its record.
             self.now.chain.call(ANN, call).failure().is_none().then_some(())?;
+            if order.kind.terms().is_some() {
+                self.now.dated.entry(order.id.clone()).or_insert(self.now.shares);
+            }
         }
         let paying = self.now.chain.paying(order);
         self.now.chain.call(ANN, paying);
@@ -306,9 +312,10 @@ impl Town {
     }
 
     fn dividend(&mut self, id: &str, is_by_bank: bool) {
-        let (cents, total) = (100_003, u128::from(self.now.shares.iter().sum::<u64>()));
+        let shares = *self.now.dated.get(id).filter(|_| is_by_bank).unwrap_or(&self.now.shares);
+        let (cents, total) = (100_003, u128::from(shares.iter().sum::<u64>()));
         let net = |shares: u64| cents * u128::from(shares) / total;
-        let dues = self.now.shares.map(|it| (net(it) - (net(it) + 2) / 4) * CENT);
+        let dues = shares.map(|it| (net(it) - (net(it) + 2) / 4) * CENT);
         if is_by_bank {
             return self.propose(id, Rows::Dividend(Amount(cents * CENT), TERMS), dues);
         }

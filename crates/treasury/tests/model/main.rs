@@ -11,6 +11,7 @@ mod chain;
 mod heritage;
 mod model;
 mod named_dates;
+mod overlaps;
 mod refunds;
 mod register;
 mod story;

@@ -22,7 +22,7 @@ pub(crate) struct Approvals {
     /// Each cancel or stop. One that bears on every proposal is `None`.
     cancels: Vec<Option<Cancelled>>,
     all: Vec<(Act, Seen, BTreeSet<Address>)>,
-    /// What was so when each payment or ballot was first proposed in a term, with the members unless it has
+    /// What was so when each payment or ballot was first proposed, with the members unless it has
     /// been revoked since.
     records: Vec<(Act, Seen, Option<Members>)>,
     /// Each approval that was taken back, in order.
@@ -403,12 +403,15 @@ impl Model {
                 self.ballots.chunks.push((slate, index));
                 Ok((Verdict::Done, Rule::OnlyOfficers))
             }
-            &Request::CashOut(amount, currency) => {
+            &Request::CashOut(amount, currency, asker) => {
                 let terms = self.offer.0.as_ref().ok_or(Rule::OnlyAsOffered)?;
                 require(terms.currency == currency, Rule::KeepsItsCurrency)?;
                 let fits = amount >= terms.minimum && amount.0.is_multiple_of(terms.step.0);
                 require(fits, Rule::OnlyAsOffered)?;
-                let person = self.register.owner_of(at.sender).ok_or(Rule::MembersCashOut)?;
+                // A request that waits follows its member to a new key.
+                let heir = asker.filter(|&it| self.register.heir(at.sender) == Some(it));
+                let person =
+                    self.register.owner_of(at.sender).or(heir).ok_or(Rule::MembersCashOut)?;
                 let (from, stage) = (at.sender, CashOutStage::Asked);
                 let asked = CashOut { person, from, amount, currency, stage };
                 self.fund.cash_outs.all.push(asked);
@@ -619,7 +622,7 @@ impl Model {
             return Ok(None);
         }
         let (now, records) = (self.seen(act.part()), &self.approvals(act.part()).records);
-        let first = records.iter().rfind(|it| it.0 == *act && it.1.term == now.term).cloned();
+        let first = records.iter().rfind(|it| it.0 == *act).cloned();
         if let Some((_, then, Some(members))) = first {
             return require(then.revision <= seen.revision, Rule::SignedForItsMembers)
                 .map(|()| Some(members));

@@ -443,6 +443,10 @@ impl Story {
     }
 
     fn import(&mut self) -> Checked {
+        // As the command does.
+        while self.world.running(Part::Register).is_some() {
+            self.world.block()?;
+        }
         let mut rows = self.rows();
         for _ in 0..self.rng.random_range(1..4) {
             self.edit(&mut rows);

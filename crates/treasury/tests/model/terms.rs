@@ -110,7 +110,7 @@ pub(crate) enum Request {
     /// One chunk of candidates, by its position.
     LoadSlate(Slate, u16),
     /// In a currency.
-    CashOut(Amount, &'static str),
+    CashOut(Amount, &'static str, Option<Person>),
     CancelCashOut(u64),
     CloseRun {
         first: u64,

@@ -351,7 +351,7 @@ impl World {
         let has_waited = now_ms > open.at.held_ms;
         if open.judged.is_none() && !matches!(receipt.status, Status::Waiting(_)) {
             // A long correction may have ended at the start of the block that holds a vote.
-            if let Request::Vote { owner, .. } = &mut open.request
+            if let Request::Vote { owner, .. } | Request::CashOut(.., owner) = &mut open.request
                 && !has_waited
             {
                 *owner = self.model.register.owner_of(open.at.sender);

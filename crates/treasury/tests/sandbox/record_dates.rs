@@ -113,31 +113,62 @@ fn a_pending_move_lapses_only_if_its_own_member_has_changed() {
 }
 
 #[test]
-fn a_record_date_is_freed_with_its_proposal_and_a_lapsed_one_by_the_next() {
+fn a_record_date_outlives_a_board_and_is_freed_with_its_proposal() {
     let mut chain = board();
     let treasury = chain.treasury;
-    let is_fixed =
-        |chain: &Chain, order| chain.view::<Prospect>(treasury.fund, "prospect", order).is_fixed;
-    let revoked = chain.propose(chain.paying(&dividend("revoked", 4)));
-    assert!(is_fixed(&chain, dividend("revoked", 4)));
-    assert_eq!(kept(&chain, revoked), 1);
+    let orders = ["revoked", "paid", "lapsed"].map(|id| dividend(id, 4));
+    let [revoked, paid, _] = orders.each_ref().map(|it| chain.propose(chain.paying(it)));
+    assert_eq!(orders.each_ref().map(|it| is_kept(&chain, it)), [true; 3]);
     chain.run::<bool>(ANN, treasury.revoke_all(Part::Fund, revoked));
-    assert!(!is_fixed(&chain, dividend("revoked", 4)));
-
-    let paid = chain.propose(chain.paying(&dividend("paid", 4)));
     chain.done::<Payment>(BOB, treasury.approve(Part::Fund, paid, 2));
-    let lapsed = chain.propose(chain.paying(&dividend("lapsed", 4)));
+
+    let first = chain.view::<Prospect>(treasury.fund, "prospect", &orders[2]).record;
+    let joining = treasury.amend(&[Change::Add(member("joiner", NEWER, 5))]);
     let board = marrowgate_treasury::Officers { addresses: vec![ANN, BOB], threshold: 2 };
-    chain.propose(treasury.set_officers(&board));
-    chain.done::<Summary>(BOB, treasury.set_officers(&board));
-    let next = chain.propose(chain.paying(&dividend("next", 4)));
-    assert_eq!([revoked, paid, lapsed, next].map(|it| kept(&chain, it)), [0, 0, 0, 1]);
+    for call in [joining, treasury.set_officers(&board)] {
+        chain.propose(call.clone());
+        chain.done::<Summary>(BOB, call);
+    }
+    assert_eq!(orders.each_ref().map(|it| is_kept(&chain, it)), [false, false, true]);
+    chain.propose(chain.paying(&orders[2]));
+    let payment: Payment = chain.done(BOB, chain.paying(&orders[2]));
+    assert_eq!((payment.members, payment.total_shares), (first.members, first.total_shares));
+    assert!(!is_kept(&chain, &orders[2]));
 }
 
-/// How many snapshots the fund keeps for a proposal.
-fn kept(chain: &Chain, proposal: [u8; 32]) -> usize {
-    let key = [&b"s\0"[..], &proposal].concat();
-    chain.sandbox.state().keeps_snapshot(chain.treasury.fund, &key).unwrap().into()
+/// Whether the fund keeps a snapshot as the record date of `order`.
+fn is_kept(chain: &Chain, order: &Order) -> bool {
+    let (fund, order) = (chain.treasury.fund, order.clone());
+    let action = marrowgate_treasury::FundAction { order, revision: None };
+    let key =
+        [&b"s\0"[..], &marrowgate_treasury_types::proposal_id(fund, u32::MAX, &action)].concat();
+    let is_kept = chain.sandbox.state().keeps_snapshot(fund, &key).unwrap();
+    assert_eq!(chain.view::<Prospect>(fund, "prospect", &action.order).is_fixed, is_kept);
+    is_kept
+}
+
+#[test]
+fn a_leavers_part_is_not_paid_to_the_member_whose_address_it_has_proved_to_be() {
+    for takes in [correct, lose] {
+        let mut chain = Chain::with(&[member("ann", OLD, 1), member("bob", NEW, 2)]);
+        let (treasury, order) = (chain.treasury, dividend("d", 300));
+        chain.run::<Decision<Payment>>(ANN, chain.bound(treasury.propose_only(&order, None)));
+        let revision = chain.summary().revision;
+        let has_unaddressed = |chain: &Chain| {
+            let input = (revision, None::<(u64, u64)>);
+            chain.view::<(bool, Option<(u64, u64)>)>(treasury.register, "has_unaddressed", input).0
+        };
+        let leaving = [Change::Remove { id: "bob".into() }];
+        chain.amend(&leaving);
+        assert!(!has_unaddressed(&chain));
+        chain.amend(&[takes("ann", NEW)]);
+        assert!(has_unaddressed(&chain));
+        chain.refuses(ANN, chain.paying(&order), "member bob has left");
+        chain.amend(&[Change::Readmit { number: 2, member: member("bob", NEWER, 0) }]);
+        chain.amend(&leaving);
+        chain.done::<Payment>(ANN, chain.paying(&order));
+        assert_eq!(chain.sandbox.balance(NEWER), Amount(200));
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ long call began. `votes::is_disowned` (contracts/ballots/src/votes.rs) compares 
 from subprocess import DEVNULL
 
 from harness.addresses import crowd, sheet, someone
-from harness.case import CONTROL, spawn, verdict, wait_for
+from harness.case import CONTROL, RULES_6, spawn, verdict, wait_for
 from harness.net import Net, ballot
 
 net = Net()
@@ -33,6 +33,12 @@ pairs = [word for id in ("bob", *(it[0] for it in others)) for word in (id, some
 correction = spawn(*net.command("treasury", "correct", treasury, *pairs), stdout=DEVNULL, stderr=DEVNULL)
 wait_for(lambda: net.get(register).get("locked"), 60, "the correction's start")
 net.json(*ballot(treasury, "close", "mill"))
+if RULES_6 and not CONTROL:
+    verdict(
+        net.get(register)["locked"],
+        "a correction that landed after the close has turned the result",
+        "it waited",
+    )
 assert net.get(register)["locked"]
 assert net.json("treasury", "statement", treasury, "bob")["address"] == bob_at
 assert correction.wait(120) == 0

@@ -2,7 +2,7 @@
 ran.
 
 An import has put Eve's key into Bob's row, and 1,499 other rows are wrong too. The board corrects them all,
-which is a long call. Meanwhile it opens a ballot, and Eve votes yes with Bob's 100 shares. The correction
+which is a long call. Meanwhile it approves a ballot, and Eve votes yes with Bob's 100 shares. The correction
 lands well before the ballot is closed, and Bob's `standing` then shows no vote. But the tally counts Eve's,
 with nothing struck out, so "yes" beats Ada's no. With --control the ballot is opened just before the
 correction begins.
@@ -20,14 +20,17 @@ import json
 from subprocess import DEVNULL
 
 from harness.addresses import crowd, sheet, someone
-from harness.case import CONTROL, say, spawn, verdict, wait_for
+from harness.case import CONTROL, RULES_6, say, spawn, verdict, wait_for
 from harness.net import Net, ballot
 
 net = Net()
 (ada, ada_at), (eve, eve_at), others = net.user(), net.user(), crowd(1499)
 made = net.treasury(sheet([("ada", ada_at, 10), ("bob", eve_at, 100), *others]))
 treasury, register = made["treasury"], f"/v1/accounts/{made['register']}?at=confirmed"
-opening = ballot(treasury, "open", "mill", "Sell the mill?", "--wait", "confirmed")
+clerk, clerks = net.officer()
+net.json("treasury", "appoint", treasury, clerks, "--clerk")
+proposal = net.json(*ballot(treasury, "open", "mill", "Sell the mill?"), key=clerk)["proposal"]
+opening = ("treasury", "approve", treasury, proposal, "--wait", "confirmed")
 if CONTROL:
     net.json(*opening)
 
@@ -36,7 +39,9 @@ correction = spawn(*net.command("treasury", "correct", treasury, *pairs), stdout
 wait_for(lambda: net.get(register).get("locked"), 60, "the correction's start")
 if not CONTROL:
     net.json(*opening)
-net.json(*ballot(treasury, "vote", "mill", "yes", "--wait", "confirmed"), key=eve)
+voted = net.run(*ballot(treasury, "vote", "mill", "yes", "--wait", "confirmed"), key=eve)
+# On rules 6 the approval has waited for the correction.
+assert RULES_6 or voted.returncode == 0
 assert correction.wait(120) == 0
 net.json(*ballot(treasury, "vote", "mill", "no"), key=ada)
 

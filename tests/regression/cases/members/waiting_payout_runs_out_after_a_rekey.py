@@ -15,10 +15,8 @@ when the call is *signed*, and the call pays by the register of its *start*. An 
 margin for more.
 """
 
-from subprocess import DEVNULL
-
 from harness.addresses import crowd, sheet, someone
-from harness.case import CONTROL, say, spawn, verdict, wait_for
+from harness.case import CONTROL, RULES_6, say, verdict
 from harness.coop import file
 from harness.net import Net
 
@@ -45,18 +43,14 @@ words = (pay, ("treasury", "dividend", treasury, 600, "--id", "d27"), rekey)
 first, second, keying = (net.json(*it, key=ann)["proposal"] for it in words)
 
 approve = ("treasury", "approve", treasury)
-rekeying = spawn(*net.command(*approve, keying, "--yes", key=bob), stdout=DEVNULL, stderr=DEVNULL)
-wait_for(
-    lambda: net.get(f"/v1/accounts/{made['register']}?at=confirmed").get("locked"),
-    60,
-    "the start of the rekey",
-)
-assert not CONTROL or rekeying.wait(60) == 0
+rekeying = (*approve, keying, "--yes", "--despite-payout")
+if CONTROL:
+    net.json(*rekeying, key=bob)
 net.begin("running", *approve, first, "--tip", 0, key=bob)
 dividend = net.begin("waiting", *approve, second, key=bob)
-assert CONTROL or rekeying.poll() is None, "the rekey ended too soon"
-rekeying.wait(60)
-assert net.status(dividend) == "waiting", "the list ended too soon"
+if not CONTROL:
+    rekeyed = net.run(*rekeying, key=bob)
+    assert rekeyed.returncode == 0 or (RULES_6 and "nothing was sent" in rekeyed.stderr)
 
 ended = net.ended(dividend)
 say(

@@ -225,7 +225,7 @@ pub(super) async fn void(args: Void, global: &Global) -> anyhow::Result<()> {
     let named =
         if let Order::VoidInvitations { members } = &order { members.clone() } else { Vec::new() };
     let agenda = Agenda::read(&board.books).await?;
-    let mut notes = board.propose(order).await?;
+    let notes = board.propose(order).await?;
     for open in agenda.invitations().filter(|_| agenda.is_under_rules_4()) {
         if named.iter().any(|&number| invites(&open.motion.order, number)) {
             eprintln!(
@@ -235,13 +235,6 @@ pub(super) async fn void(args: Void, global: &Global) -> anyhow::Result<()> {
             );
         }
     }
-    let mut claimed = Vec::new();
-    for account in named.into_iter().map(|number| Address::of_member(board.register, number)) {
-        let keys = board.books.client.account_keys(account, None).await?.keys;
-        claimed.extend((!keys.is_empty()).then_some(account));
-    }
-    notes.text.add_each("claimed already", &claimed);
-    notes.json.insert("claimed_already".into(), json!(claimed));
     notes.print(global)
 }
 
@@ -251,6 +244,13 @@ fn is_replaced_by(account: &AccountKeys, key: Address) -> bool {
         Some(change) => change.key == key,
         None => account.keys == [key] && account.frozen_by.is_empty(),
     }
+}
+
+/// Whether `key` is one of the account's, and the board has neither a dispute to decide nor a replacement to correct.
+fn is_among_undisputed(account: &AccountKeys, key: Address) -> bool {
+    account.keys.contains(&key)
+        && account.frozen_by.is_empty()
+        && account.waiting.iter().all(|it| it.dropped_by.is_some())
 }
 
 pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Result<()> {
@@ -274,6 +274,11 @@ pub(super) async fn replace_key(args: ReplaceKey, global: &Global) -> anyhow::Re
         notes.add_decision(Decision::AlreadyDone(()), args.board.treasury);
         board.overtake(order).await?;
     } else {
+        ensure!(
+            is_proposed || !is_among_undisputed(&before, key),
+            "nothing was sent: the account has this key already, and replacing it again would take away the member's \
+             other keys for good. If one of those is lost or stolen, the member drops it with `marrowgate account drop-key`"
+        );
         notes = board.propose(order).await?;
     }
     let now = client.account_keys(address, None).await?;

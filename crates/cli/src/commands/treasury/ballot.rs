@@ -8,14 +8,15 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::secret::{self, SealedVote, Secrecy};
 use marrowgate_treasury::sheet::{Source, candidates};
 use marrowgate_treasury::{
-    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, NOBODY, Question, Quorum, SeenVotes,
-    SlatePlan, Tally, Terms, Who, skeleton, units,
+    Ballot, BallotAction, BallotRules, Decision, MAX_SEATS, NOBODY, Part, Question, Quorum,
+    SeenVotes, SlatePlan, Tally, Terms, Who, skeleton, units,
 };
-use marrowgate_types::{Call, Hash};
+use marrowgate_types::{Call, Hash, Rules};
 
 use super::ballot_words::Poll;
 use super::books::{Books, ReadArgs};
 use super::desk::{Desk, SendArgs};
+use super::in_line::{Whose, await_register};
 use super::notes::Notes;
 use super::pay::parse_percent;
 use super::record_date::Named;
@@ -151,12 +152,22 @@ pub(super) async fn check_withdrawal(books: &Books, id: &str) -> anyhow::Result<
     Ok(())
 }
 
+/// Before rules 7 a ballot that opens or closes while a correction runs counts the wrong votes.
+pub(super) async fn await_corrections(desk: &Desk<'_>, send: &SendArgs) -> anyhow::Result<()> {
+    if !desk.books.has_rules(Rules::SEVENTH).await? {
+        await_register(&desk.books, &send.wait, Whose::Officers).await?;
+    }
+    Ok(())
+}
+
 pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
         Command::Open { target: Target { send, id }, question, choices, closes, counting } => {
             let closes_ms = closes.map(in_ms).transpose()?;
-            let (desk, question) =
-                (send.open(global).await?, Question { text: question, choices, closes_ms });
+            let (desk, question) = (
+                send.open_after(Whose::Officers, global).await?,
+                Question { text: question, choices, closes_ms },
+            );
             open(&desk, id, question, &counting).await
         }
         Command::Vote { target: Target { send, id }, choices, .. } => {
@@ -197,6 +208,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         }
         Command::Close(Target { send, id }) => {
             let desk = send.open(global).await?;
+            await_corrections(&desk, &send).await?;
             decide(&desk, desk.treasury.close_ballot(&id)).await
         }
         Command::Withdraw(Target { send, id }) => {
@@ -379,6 +391,9 @@ async fn open(
         None => BallotAction::open(id, question, rules),
     };
     let approve = async || desk.on_basis(desk.treasury.propose_to_ballots(&action)).await;
+    if is_new && named.is_none() && reader.record_date(&action).await?.is_none() {
+        super::record_date::require_none_lost(&desk.books, Part::Ballots, &action).await?;
+    }
     let Some(named) = named else { return send_approval(desk, approve().await?).await };
     let propose = desk.treasury.propose_dated_ballot(&action, &named.id);
     let fixed = async || Ok(reader.record_date(&action).await?);

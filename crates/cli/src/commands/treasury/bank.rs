@@ -19,6 +19,7 @@ use super::books::{Books, ReadArgs};
 use super::cash_out::{number_of, offer_in_words, stage_name};
 use super::changes;
 use super::desk::{Desk, SendArgs, await_what_was_read};
+use super::in_line::Whose;
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::stream::{Cell, Stream};
@@ -112,7 +113,13 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 !is_of_payout,
                 "nothing was sent: name the dividend or the list of these payments with --of"
             );
-            credit(&args.send.open(global).await?, &args.given, &args.id, &args.title).await
+            credit(
+                &args.send.open_after(Whose::Officers, global).await?,
+                &args.given,
+                &args.id,
+                &args.title,
+            )
+            .await
         }
     }
 }

@@ -25,6 +25,7 @@ use super::bank_doubts::Evidence;
 use super::bank_lost;
 use super::bank_payees::{self, Code, NewPayees};
 use super::desk::{Desk, SendArgs, await_what_was_read};
+use super::in_line::await_members_calls;
 use super::notes::Notes;
 use super::{cash_out, table_file};
 use crate::{Global, show};
@@ -395,6 +396,9 @@ pub(super) async fn run(args: Export, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
     let awaits_final = !desk.session.is_hasty() && desk.session.wait().level == Level::Final;
     ensure!(awaits_final, "nothing was sent: a bank's file must be final, so leave out --wait");
+    if !args.dry_run {
+        await_members_calls(&desk.books, &args.send.wait).await?;
+    }
     // Read first, so that a run of this name which is closed meanwhile makes this one fail.
     let (first, mut waiting) = desk.books.reader.waiting_cash_outs(MOST_PER_RUN).await?;
     let seen = args.new_payees.as_ref().map_or(u64::MAX, |code| code.last);

@@ -13,10 +13,12 @@ use marrowgate_treasury::{
     Ahead, Banked, Digest, Error, Fate, FundAction, Order, Part, PaymentKind, Row, SharedIds,
     check_new_name,
 };
+use marrowgate_types::Rules;
 
 use super::bank_export::{PostalAddress, parse_day, require_near};
 use super::books::Books;
 use super::desk::{Desk, SendArgs, under_way};
+use super::in_line::Whose;
 use super::list::{self, MAX_OVERTAKEN, OVERTAKEN};
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
@@ -258,7 +260,11 @@ impl BankArgs {
         if let Err(why) = check_new_name(id) {
             bail!("nothing was sent: the id {why}. Put any other words in --title");
         }
-        let desk = if asked.is_dry { None } else { Some(asked.send.open(global).await?) };
+        let desk = if asked.is_dry {
+            None
+        } else {
+            Some(asked.send.open_after(Whose::Officers, global).await?)
+        };
         let path = self.bank.as_deref().context("--bank is missing")?;
         let (records, details) =
             (records(books, global).await?, self.details(path, &instruction.format)?);
@@ -289,6 +295,9 @@ impl BankArgs {
         require_none_lost(books, earlier.as_ref().map(|it| &it.0), global).await?;
         if let Rows::Returns(returns) = rows {
             returns.require_open(fund).await.context("nothing was sent")?;
+        }
+        if let Rows::Dividend(..) = rows {
+            check_record_date(books, request.drafted_revision(fund).await?).await?;
         }
         let draft = async || {
             let holders = list::plan(books, path, "", details.ids(), shared).await;
@@ -333,6 +342,22 @@ impl BankArgs {
             }
         }
     }
+}
+
+/// Says so if a dividend goes by the earlier register that it was `drafted` with, and stops if it cannot.
+async fn check_record_date(books: &Books, drafted: Option<u64>) -> anyhow::Result<()> {
+    let present = books.reader.summary().await?.revision;
+    if drafted.is_some_and(|it| it != present) {
+        ensure!(
+            books.has_rules(Rules::SEVENTH).await?,
+            "nothing was sent: this was proposed before, and the register has changed since. It can keep its record \
+             date only once the chain has moved to rules 7. To pay today's members, use a new --id"
+        );
+        eprintln!(
+            "the register has changed since this was first proposed, but it pays the members of that date"
+        );
+    }
+    Ok(())
 }
 
 /// Two proposals that differ only in their records read alike, so the board could approve the mistaken one.

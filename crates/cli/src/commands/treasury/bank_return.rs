@@ -11,6 +11,7 @@ use super::bank_payout::{self, BankArgs, Proposing};
 use super::bank_report::{self, note};
 use super::books::Books;
 use super::desk::SendArgs;
+use super::in_line::Whose;
 use super::notes::Notes;
 use super::pay::Title;
 use super::stream::{Cell, Stream};
@@ -190,7 +191,12 @@ async fn credit(
     if args.dry_run {
         return print(&books, &returns, global);
     }
-    bank_payout::put(&send.open(global).await?, (&returns.in_coins(id), None), title).await
+    bank_payout::put(
+        &send.open_after(Whose::Officers, global).await?,
+        (&returns.in_coins(id), None),
+        title,
+    )
+    .await
 }
 
 fn print(books: &Books, returns: &Returns, global: &Global) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 use marrowgate_client::Client;
 use marrowgate_client::api::{Computation, Level};
 use marrowgate_treasury::{Reader, Treasury, without_basis};
-use marrowgate_types::{Action, Address, Amount, Call, Params, TxId};
+use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId};
 
 use crate::Global;
 use crate::send::connect_to_show;
@@ -40,6 +40,11 @@ impl Books {
     /// The state on which calls will run.
     pub(super) async fn confirmed(client: &Client, treasury: Address) -> anyhow::Result<Self> {
         Self::open(client.at(Level::Confirmed), treasury).await
+    }
+
+    /// Whether the chain has moved to these `rules`.
+    pub(super) async fn has_rules(&self, rules: Rules) -> anyhow::Result<bool> {
+        Ok(self.client.chain().await?.rules >= rules)
     }
 
     pub(super) fn coins(&self, amount: Amount) -> String {

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::books::Books;
 use super::desk::SendArgs;
+use super::in_line::{Whose, await_register};
 use super::notes::Notes;
 use crate::send::{NameArgs, Paid, WaitArgs};
 use crate::{Global, show};
@@ -36,6 +37,15 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let desk = send.open(global).await?;
     let (books, treasury) = (&desk.books, desk.treasury);
     if let Some(reference) = args.cancel {
+        let is_officer = async || {
+            anyhow::Ok(
+                books.reader.officers().await?.addresses.contains(&desk.session.signer.address()),
+            )
+        };
+        // A member's own cancel never waits for the register, and a gateway shows no officers.
+        if !books.client.has_met_gateway() && is_officer().await? {
+            await_register(books, &send.wait, Whose::Officers).await?;
+        }
         let call = treasury.cancel_cash_out(number_of(treasury, &reference)?);
         let describe = |(to, amount): (Address, Amount), notes: &mut Notes| {
             notes.add("cancelled", reference).add("to", to.to_string());

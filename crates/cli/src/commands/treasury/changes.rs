@@ -11,6 +11,7 @@ use marrowgate_treasury::{
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
+use super::in_line::{Whose, await_register};
 use super::notes::Notes;
 use super::review;
 use super::sheet::{self, Import, PUBLIC, sender, with_progress};
@@ -42,6 +43,9 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let vouched = args.vouched();
     let (wished, send) = (args.sheet.read_changes()?, SendArgs::plain(args.treasury, args.wait));
     let books = Books::confirmed(&send.wait.connect(global).await?, args.treasury).await?;
+    if !args.consent.dry_run {
+        await_register(&books, &send.wait, Whose::OfficersAndStaff).await?;
+    }
     let planning = async || match plan_changes(&books.reader, &wished, &args.undo, vouched).await {
         Err(Error::Sheet(mistakes)) => args.sheet.named(Err(mistakes)),
         planned => planned.context("nothing was sent"),
@@ -63,7 +67,10 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         return notes.print(global);
     }
     let desk = send.open(global).await?;
-    if plan.is_none() {
+    if plan
+        .as_ref()
+        .is_none_or(|plan| !kept_ids(plan, wished.iter().map(|row| &*row.id)).is_empty())
+    {
         void_earlier(&desk.session, desk.treasury).await?;
         plan = planning().await?;
         if let Some(review) = plan.as_ref().map(ImportPlan::review) {
@@ -81,13 +88,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
         };
         return desk.report_earlier(None, describe, summary).await;
     };
-    let rows = plan.review().rows.iter();
-    let changed = BTreeSet::from_iter(
-        rows.flat_map(|row| [row.before(), row.after()].map(|it| it.map(|it| it.id.clone())))
-            .flatten(),
-    );
-    let kept =
-        Vec::from_iter(wished.iter().map(|row| &*row.id).filter(|&id| !changed.contains(id)));
+    let kept = kept_ids(&plan, wished.iter().map(|row| &*row.id));
     if !kept.is_empty() {
         check_own_approvals(&books.reader, desk.session.signer.address(), Wish::OtherRowsOf(&kept))
             .await?;
@@ -102,13 +103,25 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     send_import(&desk, &plan, &batch).await
 }
 
+/// Those of a sheet's `ids` whose rows `plan` leaves as they are.
+fn kept_ids<'a>(plan: &ImportPlan, ids: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
+    let rows = plan.review().rows.iter();
+    let changed = BTreeSet::from_iter(
+        rows.flat_map(|row| [row.before(), row.after()].map(|it| it.map(|it| it.id.clone())))
+            .flatten(),
+    );
+    ids.filter(|&id| !changed.contains(id)).collect()
+}
+
 /// Sends the batch of `plan`.
 pub(super) async fn send_import(
     desk: &Desk<'_>,
     plan: &ImportPlan,
     batch: &BatchPlan,
 ) -> anyhow::Result<()> {
-    send_batch(desk, batch, |notes| review::note(plan.difference(), plan.review(), notes)).await
+    send_batch(desk, batch, |notes| review::note(plan.difference(), plan.review(), notes))
+        .await
+        .map(drop)
 }
 
 /// Uploads a batch, and makes or proposes it.
@@ -116,7 +129,7 @@ pub(super) async fn send_batch(
     desk: &Desk<'_>,
     batch: &BatchPlan,
     note: impl FnOnce(&mut Notes),
-) -> anyhow::Result<()> {
+) -> anyhow::Result<TransactionInfo> {
     let (Desk { session, books: Books { reader, .. }, .. }, own) = (desk, batch.batch);
     let any_piece = batch.calls(desk.treasury).next().context("a batch has a piece")?;
     if let Some(why) = desk.refusal_of(any_piece).await? {
@@ -138,11 +151,12 @@ pub(super) async fn send_batch(
             action = other;
         }
     }
-    put(desk, &action, |notes| {
+    let sent = put_now(desk, &action).await?;
+    report(desk, &sent, |notes| {
         notes.add("treasury", desk.treasury.fund.to_string());
         note(notes);
-    })
-    .await
+    })?;
+    Ok(sent)
 }
 
 /// Takes `action` as a registrar if this key may, and otherwise proposes it, unless it could not be taken.
@@ -151,21 +165,25 @@ pub(super) async fn put(
     action: &RegisterAction,
     note: impl FnOnce(&mut Notes),
 ) -> anyhow::Result<()> {
-    // Read first, so that the call lapses if its members change after the trial.
-    let basis = desk.books.reader.basis(desk.treasury.register).await?;
-    report(desk, &put_on(desk, action, basis).await?, note)
+    report(desk, &put_now(desk, action).await?, note)
 }
 
-/// The same for an action that lapses if its members have changed since they were read at this `revision`.
+async fn put_now(desk: &Desk<'_>, action: &RegisterAction) -> anyhow::Result<TransactionInfo> {
+    // Read first, so that the call lapses if its members change after the trial.
+    let basis = desk.books.reader.basis(desk.treasury.register).await?;
+    put_on(desk, action, basis).await
+}
+
+/// [`put`] for an action that lapses if its members have changed since they were read at this `revision`.
 ///
 /// An earlier run of the same command may be what has changed them. So a failure is not reported if
-/// `report_if_so` then finds the register as it was asked to be.
+/// `report_if_so` then finds the register as it was asked to be. Otherwise it gives the transaction.
 pub(super) async fn put_since(
     desk: &Desk<'_>,
     action: &RegisterAction,
     revision: u64,
     report_if_so: impl AsyncFn() -> anyhow::Result<bool>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<TransactionInfo>> {
     let basis = desk.books.reader.basis(desk.treasury.register).await?;
     let sent = put_on(desk, action, Basis { revision, ..basis }).await;
     let is_unsent = |error: &anyhow::Error| error.to_string().starts_with("nothing was sent");
@@ -173,9 +191,10 @@ pub(super) async fn put_since(
     let has_changed =
         async || desk.books.reader.summary().await.is_ok_and(|it| it.revision != revision);
     if has_failed && has_changed().await && report_if_so().await? {
-        return Ok(());
+        return Ok(None);
     }
-    report(desk, &sent?, |_| ())
+    let sent = sent?;
+    report(desk, &sent, |_| ()).map(|()| Some(sent))
 }
 
 async fn put_on(

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::books::Books;
 use super::cost::Cost;
+use super::in_line::{Whose, await_register};
 use super::notes::{Notes, is_verbose};
 use super::trial::Trial;
 use super::{bank_payout, pay, restate};
@@ -46,6 +47,17 @@ impl SendArgs {
     /// For a command that has no options for its call.
     pub(super) fn plain(treasury: Address, wait: WaitArgs) -> Self {
         Self { treasury, call: CallArgs::default(), wait }
+    }
+
+    /// [`Self::open`] for a command that goes by the register, once the changes that are under way have landed.
+    pub(super) async fn open_after<'a>(
+        &'a self,
+        whose: Whose,
+        global: &'a Global,
+    ) -> anyhow::Result<Desk<'a>> {
+        let desk = self.open(global).await?;
+        await_register(&desk.books, &self.wait, whose).await?;
+        Ok(desk)
     }
 
     pub(super) async fn open<'a>(&'a self, global: &'a Global) -> anyhow::Result<Desk<'a>> {

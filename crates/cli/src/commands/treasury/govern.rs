@@ -254,6 +254,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         }
         _ if consent.dry_run => notes.print(global),
         Subject::Payment(order) => {
+            pay::await_payees(&desk.books, order.kind, &which.send).await?;
             if order.kind.bank().is_some() {
                 novelties.check(&desk.books, &order, global).await?;
             }
@@ -267,8 +268,9 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             }
             let old_keys = OldKeys::of_changes(&desk.books, &changes, despite).await?;
             changes::check(&desk.books, &RegisterAction::Amend(changes)).await?;
-            desk.decide(call, sheet::describe).await?;
-            old_keys.check_again(&desk.books).await
+            let sent = desk.run(desk.on_basis(call).await?).await?;
+            desk.report(&sent, desk.if_taken(sheet::describe))?;
+            old_keys.check_again(&desk.books, &sent).await
         }
         Subject::Officers(officers) => {
             amend::check_board(&desk.books, &officers, desk.session.signer.address()).await?;
@@ -282,7 +284,10 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             ballot::check_withdrawal(&desk.books, &id).await?;
             ballot::decide(&desk, call).await
         }
-        Subject::Ballot(_) => ballot::decide(&desk, call).await,
+        Subject::Ballot(_) => {
+            ballot::await_corrections(&desk, &which.send).await?;
+            ballot::decide(&desk, call).await
+        }
     }
 }
 
@@ -352,13 +357,12 @@ async fn approve_batch(
         }
     }
     let call = desk.on_basis(Call { max_units: units::register_action(&action), ..call }).await?;
-    let describe = desk.if_taken(sheet::describe);
-    desk.send(call, |decision, notes| {
+    let (sent, describe) = (desk.run(call).await?, desk.if_taken(sheet::describe));
+    desk.report(&sent, |decision, notes| {
         plan.iter().for_each(|plan| review::note(plan.difference(), plan.review(), notes));
         describe(decision, notes);
-    })
-    .await?;
-    old_keys.check_again(books).await
+    })?;
+    old_keys.check_again(books, &sent).await
 }
 
 /// Gives the result of a proposal that is not pending, if its action is known to have been taken.

@@ -11,6 +11,7 @@ use marrowgate_types::Call;
 use super::bank_payout::{BankArgs, Proposing};
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
+use super::in_line::Whose;
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::sheet::{sender, with_progress};
@@ -167,7 +168,7 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
         let plan = plan(&books, &file.path, &id, &listed, shared).await?;
         return report_dry_run(&books, &plan, &title, &send, global).await;
     }
-    let desk = send.open(global).await?;
+    let desk = send.open_after(Whose::Officers, global).await?;
     let listed = file.read(&desk.books)?;
     let mut overtaken = 0;
     let plan = loop {

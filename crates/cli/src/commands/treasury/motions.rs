@@ -168,6 +168,7 @@ impl<'a> Board<'a> {
             let pending = Decision::Pending { proposal: id.0, approvals, threshold };
             let decision = if is_done { Decision::Done(()) } else { pending };
             notes.add_decision(decision, self.books.reader.treasury().fund);
+            note_claimed(&self.books, &motion.order, &mut notes).await?;
         } else if is_done {
             bail!("it is too late to revoke that: it has been carried out");
         }
@@ -176,6 +177,35 @@ impl<'a> Board<'a> {
         }
         Ok(notes)
     }
+}
+
+/// Notes the accounts for which a void comes too late, since whoever had the link holds them.
+async fn note_claimed(books: &Books, order: &Order, notes: &mut Notes) -> anyhow::Result<()> {
+    let register = books.reader.treasury().register;
+    let mut claimed = Vec::new();
+    match order {
+        Order::VoidInvitations { members } => {
+            for account in members.iter().map(|&number| Address::of_member(register, number)) {
+                let keys = books.client.account_keys(account, None).await?.keys;
+                claimed.extend((!keys.is_empty()).then_some(account));
+            }
+        }
+        Order::VoidBatch { inviter } => {
+            let batches = books.client.invitations(register).await?;
+            let ranges =
+                batches.iter().filter(|it| it.inviter == *inviter).flat_map(|it| &it.members);
+            let all = books.client.claimed(register).await?;
+            let place = |number: u64| all.partition_point(|&it| u64::from(it) < number);
+            let count =
+                |&(first, last): &(u32, u32)| place(u64::from(last) + 1) - place(first.into());
+            notes.add("claimed_accounts", ranges.map(count).sum::<usize>());
+            return Ok(());
+        }
+        _ => return Ok(()),
+    }
+    notes.text.add_each("claimed already", &claimed);
+    notes.json.insert("claimed_already".into(), json!(claimed));
+    Ok(())
 }
 
 fn count_of(sent: &TransactionInfo) -> anyhow::Result<MotionCount> {
@@ -199,6 +229,10 @@ pub(super) async fn list(
             notes.text.add("  but", why);
             facts.add("obstacle", why);
         }
+        let mut claimed = Notes::default();
+        note_claimed(books, &motion.order, &mut claimed).await?;
+        notes.text.append(claimed.text);
+        facts.json.extend(claimed.json);
         facts.add("proposal", json!(id)).add("action", action).add("approvers", json!(approvers));
         list.push(facts);
     }
@@ -217,7 +251,9 @@ pub(super) async fn approve(
     if let Some(why) = agenda.obstacle(&books, open).await? {
         bail!("nothing was sent: {why}");
     } else if is_dry {
-        return Notes::default().add("action", action).print(global);
+        let mut notes = Notes::default();
+        note_claimed(&books, &open.motion.order, notes.add("action", action)).await?;
+        return notes.print(global);
     }
     eprintln!("approving: {}", show::printable(&action));
     let board = Board::open(session, books.reader.treasury().fund).await?;

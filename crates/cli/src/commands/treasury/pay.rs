@@ -1,22 +1,28 @@
 //! `dividend`, `grant` and `withdraw`.
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::bank::Rows;
 use marrowgate_treasury::{
-    Ahead, Banked, Due, Fate, List, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId,
-    Prospect, RecordDate, SharedIds, Terms, on, strands, units, without_basis,
+    Ahead, Banked, Due, Fate, FundAction, HAS_NO_ADDRESS, List, MAX_BATCH_CHANGES, MAX_ID_BYTES,
+    Order, Part, Payment, PaymentKind, ProposalId, Prospect, RecordDate, SharedIds, Terms, Who, on,
+    strands, units, without_basis,
 };
 use marrowgate_types::{Address, Amount, Call, Hash, Params, TxId};
 
 use super::bank_payout::{self, BankArgs, Proposing};
 use super::books::Books;
 use super::desk::SendArgs;
+use super::in_line::{Whose, await_register, is_busy};
 use super::notes::Notes;
 use super::record_date::Named;
 use super::trial::DryRun;
-use super::{pot, rows, slips};
+use super::{pot, record_date, rows, slips};
 use crate::Global;
 use crate::send::{parse_coins, parse_title};
+
+const NOT_APPROVED: &str = "nothing was approved";
+/// A payout that must wait prepays for following this many more members to new addresses.
+const MOVES_IN_A_WAIT: u64 = 2 * MAX_BATCH_CHANGES as u64;
 
 #[derive(clap::Args)]
 pub(super) struct Dividend {
@@ -179,7 +185,7 @@ async fn pay_all(
         let named = Named::find(&books, record.as_deref()).await?.map(|it| it.date);
         return dry_run(&books, (&order(&books.params)?, &title, named), send, global).await;
     }
-    let desk = send.open(global).await?;
+    let desk = send.open_after(Whose::Officers, global).await?;
     let order = order(&desk.books.params)?;
     let approve = async || approval(&desk.books, &order, Asked::Anew(&title)).await;
     let Some(named) = Named::find(&desk.books, record.as_deref()).await? else {
@@ -245,6 +251,22 @@ async fn dry_run(
     run.report(|notes| notes.print(global))
 }
 
+/// Waits for the board's changes of the register, if they may bear on where a payment of this `kind` goes.
+pub(super) async fn await_payees(
+    books: &Books,
+    kind: PaymentKind,
+    send: &SendArgs,
+) -> anyhow::Result<()> {
+    let is_to_members = match kind.recipient() {
+        Some(to) => books.reader.identity(&Who::Address(to)).await?.is_some(),
+        None => kind.credits_members(),
+    };
+    if is_to_members {
+        await_register(books, &send.wait, Whose::Officers).await?;
+    }
+    Ok(())
+}
+
 /// Why the id of `order`, which `call` is paying, cannot be used again.
 pub(super) fn taken_by(books: &Books, order: &Order, call: TxId) -> String {
     let order = summarise(order, books.params.decimals);
@@ -304,7 +326,14 @@ pub(super) async fn approval(
     if matches!(asked, Asked::Anew(_)) {
         check_record_date(books, order, &prospect, basis.revision).await?;
     }
-    let max_units = units::paying(order, &prospect);
+    if reader.payment(&order.id).await?.is_none()
+        && let Some(id) = reader.unaddressed(order, &prospect).await.context(NOT_APPROVED)?
+    {
+        bail!("{NOT_APPROVED}: member {id:?} {HAS_NO_ADDRESS}");
+    }
+    let may_wait = order.kind.pays_members() && is_busy(books, treasury.fund).await?;
+    let max_units =
+        units::paying_after(order, &prospect, if may_wait { MOVES_IN_A_WAIT } else { 0 });
     let call = match asked {
         Asked::Anew(Title { title: None }) => treasury.pay(order, 0),
         Asked::Anew(Title { title: Some(title) }) => treasury.pay_titled(order, title, 0),
@@ -353,6 +382,10 @@ async fn check_record_date(
     } else if !prospect.is_fixed
         && (order.kind.terms().is_some() || order.kind == PaymentKind::Grant)
     {
+        let action = FundAction { order: order.clone(), revision: None };
+        if books.reader.payment(&order.id).await?.is_none() {
+            record_date::require_none_lost(books, Part::Fund, &action).await?;
+        }
         let (proposal, term) = books.reader.proposal_of(order).await?;
         if books.reader.order_of(term, proposal).await?.is_none() {
             return Ok(());
@@ -376,6 +409,7 @@ async fn check_record_date(
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
     let Withdraw { send, address: to, amount: coins, from, id, title } = args;
     let desk = send.open(global).await?;
+    await_payees(&desk.books, PaymentKind::Withdrawal { to }, &send).await?;
     let from = match from {
         Some(name) => Some(pot::named(&desk.books, &name).await?),
         None => None,

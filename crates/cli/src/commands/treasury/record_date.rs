@@ -1,11 +1,13 @@
 //! `record-date`, and the option `--record` with which a dividend or a ballot goes by one.
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::{RecordDate, check_new_name, without_basis};
+use borsh::BorshSerialize;
+use marrowgate_treasury::{Part, RecordDate, check_new_name, without_basis};
 use marrowgate_types::{Call, Timestamp};
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs, await_what_was_read};
+use super::in_line::Whose;
 use super::notes::Notes;
 use crate::{Global, show};
 
@@ -25,7 +27,7 @@ pub(super) async fn run(Args { send, id }: Args, global: &Global) -> anyhow::Res
     if let Err(why) = check_new_name(&id) {
         bail!("nothing was sent: the id {why}");
     }
-    let desk = send.open(global).await?;
+    let desk = send.open_after(Whose::Officers, global).await?;
     let (reader, mut notes) = (&desk.books.reader, Notes::default());
     // A treasury that is made under rules 5 has a register with record dates, but older ballots.
     ensure!(reader.has_secret_ballots().await?, "{NEEDS_RULES_6}");
@@ -81,6 +83,20 @@ pub(super) async fn list(books: &Books, notes: &mut Notes) -> anyhow::Result<()>
     Ok(())
 }
 
+/// Stops if a proposal of `action`, which has no record date, had one under an earlier board.
+pub(super) async fn require_none_lost(
+    books: &Books,
+    part: Part,
+    action: &impl BorshSerialize,
+) -> anyhow::Result<()> {
+    ensure!(
+        !books.reader.has_lapsed_with_a_board(part, action).await?,
+        "nothing was sent: this was proposed to an earlier board, and its record date is lost. A proposal keeps that \
+         only if it is made under rules 7. To go by today's members, use a new --id"
+    );
+    Ok(())
+}
+
 async fn confirm(desk: &Desk<'_>, call: Call) -> anyhow::Result<()> {
     let failure = desk.confirm(call).await?.failure;
     failure.map_or(Ok(()), |it| bail!("{}", show::printable(&it.message)))
@@ -119,7 +135,7 @@ impl Named {
                 "nothing was sent: this has been proposed with another record date, so use a new --id"
             ),
         }
-        // Within one term a proposal never gets a second record date.
+        // Before rules 7, a proposal keeps its record date only within one term.
         let approval = approve().await?;
         let (_, second) = without_basis(approval.clone());
         ensure!(

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use marrowgate_client::api::TransactionInfo;
 use marrowgate_treasury::{
     Ballot, BatchPlan, CashOut, CashOutStage, Cause, Change, HAS_NO_OWNER, Identity,
     LEAVER_LOST_KEY, MAX_AMENDMENTS, MAX_BATCH_CHANGES, Member, NOBODY, NewAccounts, Payee,
@@ -17,9 +18,10 @@ use super::books::Books;
 use super::changes;
 use super::desk::{Desk, SendArgs};
 use super::govern::change_in_words;
+use super::in_line::{Whose, await_register};
 use super::notes::Notes;
 use super::old_keys::{Despite, OldKeys};
-use super::undo::Wish;
+use super::undo::{Wish, void_earlier};
 use crate::{Global, show};
 
 pub(super) const LOOKUPS_AT_ONCE: usize = 16;
@@ -145,7 +147,10 @@ impl Rows {
         let Some(path) = &self.file else {
             let (pairs, odd) = self.words.as_chunks();
             ensure!(odd.is_empty(), "nothing was sent: say what member {:?} gets", odd.concat());
-            return Ok(pairs.to_vec());
+            return Ok(pairs
+                .iter()
+                .map(|[name, new]| [name.clone(), sheet::joined(new)])
+                .collect());
         };
         let bytes =
             std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -173,6 +178,9 @@ pub(super) async fn run(args: Rows, reason: Reason, global: &Global) -> anyhow::
     };
     ensure!(pairs.len() <= most, "nothing was sent: give at most {most} members at a time");
     let books = &desk.books;
+    if !args.dry_run {
+        await_register(books, &args.send.wait, Whose::OfficersAndStaff).await?;
+    }
     let mut planner =
         Planner { books, reason, is_current: is_current(books).await?, accounts: None };
     ensure!(planner.is_current || matches!(reason, Reason::Rekey { .. }), "{NEEDS_RULES_6}");
@@ -196,6 +204,10 @@ pub(super) async fn run(args: Rows, reason: Reason, global: &Global) -> anyhow::
             return Ok(());
         }
         plan = planner.plan(&pairs).await?;
+    } else if plan.changes.len() < plan.ids.len() && !args.dry_run {
+        void_earlier(&desk.session, desk.treasury).await?;
+        plan = planner.plan(&pairs).await?;
+        ensure!(!plan.changes.is_empty(), "the register has just changed: run the command again");
     }
     let (Plan { changes, revision, .. }, mut shown) = (plan, Notes::default());
     check_addresses(books, &changes).await?;
@@ -207,11 +219,11 @@ pub(super) async fn run(args: Rows, reason: Reason, global: &Global) -> anyhow::
     }
     print_consequences(&shown);
     let old_keys = OldKeys::of_changes(books, &changes, args.despite).await?;
-    send(&desk, changes, revision, report_if_so).await?;
+    let Some(sent) = send(&desk, changes, revision, report_if_so).await? else { return Ok(()) };
     if reason != Reason::Lose {
         eprintln!("change your sheet too, if it has the old id or address: `import` refuses those");
     }
-    old_keys.check_again(books).await
+    old_keys.check_again(books, &sent).await
 }
 
 const NEEDS_RULES_6: &str = "nothing was sent: this treasury cannot record why an id or an address \
@@ -230,14 +242,14 @@ async fn send(
     changes: Vec<Change>,
     revision: u64,
     report_if_so: impl AsyncFn() -> anyhow::Result<bool>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<TransactionInfo>> {
     if changes.len() <= MAX_AMENDMENTS / 2 || matches!(changes[0], Change::Lose { .. }) {
         return changes::put_since(desk, &RegisterAction::Amend(changes), revision, report_if_so)
             .await;
     }
     let batch =
         BatchPlan::of_changes(changes, revision, false).context("there are too many changes")?;
-    changes::send_batch(desk, &batch, |_| ()).await
+    changes::send_batch(desk, &batch, |_| ()).await.map(Some)
 }
 
 struct Plan {
@@ -527,7 +539,7 @@ pub(super) async fn explain_refund(books: &Books, error: anyhow::Error) -> anyho
 
 pub(super) async fn readmit(args: Readmit, global: &Global) -> anyhow::Result<()> {
     let Readmit { send, member: name, shares, new_id, address } = args;
-    let desk = send.open(global).await?;
+    let desk = send.open_after(Whose::OfficersAndStaff, global).await?;
     let reader = &desk.books.reader;
     ensure!(is_current(&desk.books).await?, "{NEEDS_RULES_6}");
     let revision = reader.summary().await?.revision;
@@ -569,5 +581,7 @@ pub(super) async fn readmit(args: Readmit, global: &Global) -> anyhow::Result<()
     }
     let changes = vec![Change::Readmit { number, member: member.clone() }];
     check_addresses(&desk.books, &changes).await?;
-    changes::put_since(&desk, &RegisterAction::Amend(changes), revision, report_if_so).await
+    changes::put_since(&desk, &RegisterAction::Amend(changes), revision, report_if_so)
+        .await
+        .map(drop)
 }

@@ -16,8 +16,10 @@ use marrowgate_treasury::{
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
+use super::books::Books;
 use super::changes;
 use super::desk::{Desk, SendArgs, await_what_was_read};
+use super::in_line::{Whose, await_register};
 use super::notes::Notes;
 use super::reserve::Reservation;
 use super::review::{self, Consent};
@@ -150,7 +152,11 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     };
     let members = Arc::new(args.sheet.read_for_import(present).await?);
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
-    let reader = Reader::open(&client, args.treasury).await?;
+    let books = Books::open(client, args.treasury).await?;
+    if !args.consent.dry_run {
+        await_register(&books, &args.wait, Whose::OfficersAndStaff).await?;
+    }
+    let Books { client, reader, .. } = books;
     if let Some(rest) = RestOfFirst::read(&reader, &members).await? {
         return resume_create(&args, global, reader.treasury(), &rest, members.totals()).await;
     }

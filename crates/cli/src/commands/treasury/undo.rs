@@ -1,4 +1,4 @@
-//! A command that finds the register as it was asked to be.
+//! A command that finds the register, or some of its rows, as it was asked to be.
 //!
 //! It may be the undo of a mistake that has not landed, which a node that is cut off can hold for any
 //! length of time. So it voids what its officer has signed, and looks at the register again.
@@ -25,7 +25,9 @@ pub(super) async fn void_earlier(session: &Session<'_>, treasury: Treasury) -> a
     if !may_propose().await? {
         return Ok(());
     }
-    eprintln!("the register is as you ask: voiding any approval of yours that is still on its way");
+    eprintln!(
+        "the register is as you ask, or a row of it is: voiding any approval of yours that is still on its way"
+    );
     let voiding = session.signer.sign(Action::Call(treasury.void_earlier()))?;
     if let Some(failure) = session.send_until(voiding, Until::Confirmed).await?.failure
         && may_propose().await?

@@ -3,6 +3,7 @@
 
 pub(crate) mod estimates;
 pub(crate) mod freezing;
+pub(crate) mod giving_way;
 pub(crate) mod places;
 pub(crate) mod queues;
 pub(crate) mod release;

@@ -7,6 +7,7 @@
 use marrowgate_types::{Address, Amount, Hash, Units};
 
 use super::estimates;
+use super::giving_way::{Precedence, give_way, wait_behind};
 use super::places::{
     claimants, finds_place, has_open_place, is_kept_free, lane_for_place, next_claimant,
 };
@@ -33,6 +34,7 @@ enum Tried {
     /// It is long, and found no place.
     NoPlace,
     Blocked(Blocker),
+    GivesWay(Precedence),
 }
 
 fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<Tried> {
@@ -43,6 +45,7 @@ fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Resu
     let execution = match first_run {
         FirstRun::Ended => return Ok(Tried::Began),
         FirstRun::Blocked(blocker) => return Ok(Tried::Blocked(blocker)),
+        FirstRun::GivesWay(to) => return Ok(Tried::GivesWay(to)),
         FirstRun::Long(execution) => *execution,
     };
     let has_place = finds_place(block, call, granted)?;
@@ -81,6 +84,9 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
         new.has_run(block, before);
         match tried {
             Tried::Began => return Ok(()),
+            Tried::GivesWay(to) => {
+                return give_way(block, Parked::new(call, input), to, Entry::Parked);
+            }
             Tried::NoPlace => (lane_for_place(&block.world, &call), Wait::Place),
             Tried::Blocked(blocker) => {
                 let spot = Spot::New(lane_for_turn(&mut block.world, &call)?);
@@ -115,6 +121,14 @@ fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> 
     match tried {
         Tried::Began if block.world.lock(own)?.is_some() => {}
         Tried::Began => block.world.open_calls.set(call.key(), None),
+        Tried::GivesWay(to) => give_way(block, parked, to, Entry::Updated)?,
+        // It has given way in another contract's line, and its own has been locked since.
+        Tried::Blocked(_)
+            if lane == Lane::Board
+                && let Some(computation) = block.world.lock(own)? =>
+        {
+            wait_behind(block, parked, (own, computation), Entry::Updated)?;
+        }
         Tried::Blocked(blocker) => {
             let wait_for = block.procedures.callees.wait_for;
             if !wait_for(block, blocker, parked, Spot::Head { line: contract, ticket })? {

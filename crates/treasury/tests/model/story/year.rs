@@ -171,7 +171,8 @@ impl Story {
             self.world.model.offer.0.as_ref().is_some_and(|it| it.currency == CURRENCIES[1]);
         let currency = CURRENCIES[usize::from(offered != self.chance(0.1))];
         let call = self.world.chain.treasury.cash_out(amount, currency);
-        self.world.send(sender, call, Request::CashOut(amount, currency));
+        let asker = self.world.model.register.owner_of(sender);
+        self.world.send(sender, call, Request::CashOut(amount, currency, asker));
         self.world.block()
     }
 
