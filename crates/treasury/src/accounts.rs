@@ -1,7 +1,7 @@
 //! Addresses for the members whose rows have none.
 //!
 //! A present member keeps theirs. Any other gets an [account](Address::of_member) of the register's, with
-//! the lowest number that it has never had. They get those in a fixed order, so the rest of an
+//! the lowest number that it has never had, in the present [stretch](crate::Restarts) of its chain. They get those in a fixed order, so the rest of an
 //! interrupted import gets the numbers that it had before.
 
 use std::borrow::Cow;

@@ -22,7 +22,7 @@ use crate::taken_out::TakenOut;
 use crate::{
     BadMembers, Basis, Decision, Difference, Digest, Error, FirstImport, Import, ImportPlan,
     LoadedChunk, MAX_PIECE_BYTES, Member, NOBODY, Officers, Reader, Register, RegisterAction,
-    Roster, Summary, Totals, Treasury, Vouched, approval_nonce, on,
+    Restarts, Roster, Summary, Totals, Treasury, Vouched, approval_nonce, on,
 };
 
 /// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
@@ -376,7 +376,11 @@ async fn compare(
     sheet: &Arc<Roster>,
     progress: impl FnMut(u64, u64),
 ) -> Result<(ImportPlan, Option<Unfinished>), Error> {
-    let begin = |register| Narrowing::new(reader.treasury().register, register, sheet.clone());
+    let first_account = Restarts::read(reader.client()).await?.first_accounts().pop().unwrap_or(1);
+    let begin = |register| {
+        Narrowing::new(reader.treasury().register, register, sheet.clone())
+            .giving_from(first_account)
+    };
     let (narrowing, _, unfinished) = read_register(reader, begin, Narrowing::add, progress).await?;
     Ok((narrowing.plan()?, unfinished))
 }

@@ -20,9 +20,10 @@ pub struct Invitees {
 impl Invitees {
     /// Reads them. `progress` hears how many accounts of how many have been read.
     pub async fn read(reader: &Reader, mut progress: impl FnMut(u64, u64)) -> Result<Self, Error> {
-        let (mut all, mut from, end) = (Self::default(), Some(1), reader.next_account().await?);
+        let (mut all, mut from) = (Self::default(), Some(1));
+        let total: u64 = reader.account_spans().await?.iter().map(|it| it.len() as u64).sum();
         while let Some(first) = from {
-            progress((first.min(end) - 1).into(), (end - 1).into());
+            progress(total.min(all.accounts.len() as u64), total);
             let (page, next) = reader.account_holders(first).await?;
             page.iter().for_each(|(number, member)| all.push(*number, &member.id));
             from = next;

@@ -27,6 +27,8 @@ pub(crate) struct Narrowing {
     left_out: Numbers,
     /// The accounts that anyone has or had.
     used: Numbers,
+    /// The lowest that a joiner may get.
+    first_account: u32,
     totals: Totals,
 }
 
@@ -37,7 +39,21 @@ impl Narrowing {
             register.former.iter().map(|it| (it.id.clone(), it.address)).unzip();
         let (revision, sides) = (register.revision, Sides::new(guardian, register.former, sheet));
         let (left_out, used, totals) = Default::default();
-        Self { revision, sides, former_ids, former_addresses, left_out, used, totals }
+        Self {
+            revision,
+            sides,
+            former_ids,
+            former_addresses,
+            left_out,
+            used,
+            first_account: 1,
+            totals,
+        }
+    }
+
+    /// The same, where joiners get no account below `first_account`.
+    pub(crate) fn giving_from(self, first_account: u32) -> Self {
+        Self { first_account, ..self }
     }
 
     /// Whether another row, or a departure, has this member's address or id.
@@ -96,14 +112,14 @@ impl Narrowing {
 
     /// Gives the numbers that [`give_accounts`](crate::give_accounts) does.
     fn give_accounts(&mut self) {
-        let Self { sides, left_out, used, .. } = self;
+        let Self { sides, left_out, used, first_account, .. } = self;
         let rows = left_out.others_below(sides.sheet().len());
         let stated = rows.clone().map(|row| sides.sheet().address(row));
         let addresses = stated.chain(sides.former().iter().map(|it| it.address));
         used.extend(addresses.filter_map(|it| sides.account_number(it)));
         let joiners = Vec::from_iter(rows.filter(|&row| sides.is_joiner(row)));
         let joiners = in_order_of_joining(&|row| sides.sheet().id(row), joiners.into_iter());
-        for (row, number) in joiners.zip((1..).filter(|&it| !used.contains(it))) {
+        for (row, number) in joiners.zip((*first_account..).filter(|&it| !used.contains(it))) {
             sides.give_account(row, number);
         }
     }

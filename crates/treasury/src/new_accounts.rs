@@ -3,13 +3,14 @@
 //! A member to whom a pending proposal gives an account gets that one again, so officers who run the
 //! same command approve the same proposal.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use marrowgate_types::Address;
 
 use crate::accounts::lacks_address;
 use crate::batch::read_excerpt;
+use crate::restarts::end_of_stretch;
 use crate::{
     Error, MAX_BATCH_CHANGES, Member, Reader, Register, RegisterAction, account_number,
     give_accounts,
@@ -28,7 +29,7 @@ pub struct NewAccounts {
     guardian: Address,
     /// Those that pending proposals give, by the member's id.
     proposed: HashMap<String, Address>,
-    /// From this number on, none is used, proposed or invited.
+    /// From this number on, none of the present stretch is used, proposed or invited.
     lowest_free: u32,
 }
 
@@ -63,9 +64,12 @@ impl NewAccounts {
         // Whoever holds a link to an account can claim it, though the register has never had it.
         let invited = invited_accounts(reader).await?.into_iter().map(|it| *it.end());
         let numbers = holders.keys().filter_map(|&it| account_number(guardian, it));
-        let highest = numbers.chain(invited).max();
-        let lowest_free =
-            reader.next_account().await?.max(highest.map_or(0, |it| it.saturating_add(1)));
+        let spans = reader.account_spans().await?;
+        let (own, firsts) =
+            (&spans[spans.len() - 1], Vec::from_iter(spans.iter().map(|it| it.start)));
+        let stretch = own.start..end_of_stretch(&firsts, own.start);
+        let highest = numbers.chain(invited).filter(|it| stretch.contains(it)).max();
+        let lowest_free = own.end.max(highest.map_or(0, |it| it.saturating_add(1)));
         let proposed = holders.into_iter().map(|(address, id)| (id, address)).collect();
         Ok(Self { guardian, proposed, lowest_free })
     }
@@ -82,8 +86,9 @@ impl NewAccounts {
     pub(crate) fn give(&self, register: &Register, sheet: &[Member]) -> Vec<Member> {
         let mut given =
             give_accounts(self.guardian, register, sheet, self.lowest_free).into_owned();
+        let held = HashSet::<_>::from_iter(register.members.iter().map(|it| it.address));
         for (row, _) in given.iter_mut().zip(sheet).filter(|(_, asked)| lacks_address(asked)) {
-            let is_new = account_number(self.guardian, row.address) >= Some(self.lowest_free);
+            let is_new = !held.contains(&row.address);
             if let Some(&address) = self.proposed.get(&row.id).filter(|_| is_new) {
                 row.address = address;
             }

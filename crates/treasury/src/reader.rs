@@ -1,5 +1,7 @@
 //! Reading a treasury through a node's views, at the client's level.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, ErrorCode};
@@ -9,6 +11,7 @@ use marrowgate_types::{Address, Call, Height, encode};
 use crate::accounts::account_number;
 use crate::books::Booked;
 use crate::export::Gathered;
+use crate::restarts::{Restarts, end_of_stretch};
 use crate::{
     Ballot, BallotAction, BallotDetails, BallotRules, Basis, Digest, Dividend, Error, Excerpt,
     Former, FundAction, Identity, Import, LastVote, LoadedChunk, Member, Officers, Order, Page,
@@ -253,13 +256,26 @@ impl Reader {
         self.whole(self.treasury.register, "former", &()).await
     }
 
-    /// One more than the highest number of an account that the register has had. Its lists can be read
+    /// The numbers of the accounts that the register has had, as a span from the start of each stretch of the chain's
+    /// history to its highest. The last is that of the present stretch, and may be empty.
+    pub async fn account_spans(&self) -> Result<Vec<Range<u32>>> {
+        let (firsts, mut spans) =
+            (Restarts::read(&self.client).await?.first_accounts(), Vec::new());
+        for &first in &firsts {
+            spans.push(first..self.next_account(first, end_of_stretch(&firsts, first)).await?);
+        }
+        Ok(spans)
+    }
+
+    /// One more than the highest number from `first` and below `end` that it has had. Its lists can be read
     /// only forwards, so that is found by halving.
-    pub async fn next_account(&self) -> Result<u32> {
+    async fn next_account(&self, first: u32, end: u32) -> Result<u32> {
         let (client, register) = (&self.client, self.treasury.register);
-        let (mut next, mut beyond) = (1, u32::MAX);
+        let (mut next, mut beyond) = (first, end);
         while next < beyond {
-            let middle = next.midpoint(beyond).min(next.saturating_mul(16));
+            let middle = next
+                .midpoint(beyond)
+                .min(first.saturating_add((next - first + 1).saturating_mul(16)));
             let from = (Some(Address::of_member(register, middle)), Some(1u32));
             let present: Page<Member> = view(client, register, "members", &from).await?;
             let former: Page<Former> = view(client, register, "former", &from).await?;
@@ -268,7 +284,7 @@ impl Reader {
                 .iter()
                 .map(|it| it.address)
                 .chain(former.items.iter().map(|it| it.address));
-            match found.filter_map(|it| account_number(register, it)).max() {
+            match found.filter_map(|it| account_number(register, it)).filter(|&it| it < end).max() {
                 Some(number) => next = number.saturating_add(1),
                 None => beyond = middle,
             }

@@ -76,9 +76,9 @@ pub enum BankError {
     )]
     Lost(String),
     #[error(
-        "you have approved {0:?} by bank, and the chain has since been restarted and lacks that payout. Ask whoever \
+        "you have approved {0:?} by bank, and the chain has since lost blocks and lacks that payout. Ask whoever \
          writes the bank's files. If they have written its files, they must run `treasury bank put-back --id {0}`. \
-         If nobody has, approve it again, or delete {one} and {other}",
+         If nobody has, delete {one} and {other}",
         one = .1[0].display(), other = .1[1].display()
     )]
     InDoubt(String, [PathBuf; 2]),
@@ -93,6 +93,12 @@ pub enum BankError {
         some(.0)
     )]
     Strangers(Vec<String>),
+    #[error(
+        "the record has addresses that this register has never had: {}. The restore has lost their `rekey`, and the \
+         earlier key may be stolen, so repeat that first. If each member's present address is a later one, add --by-ids",
+        some(.0)
+    )]
+    UnknownKeys(Vec<String>),
     #[error(
         "the payout whose rows these are is missing from the chain too: put that one back first"
     )]

@@ -12,6 +12,7 @@ use super::error::at;
 use super::records::{make_folder, save};
 use super::returns::returned_rows;
 use super::{BankError, Credit, FileId, Fund, Record, Records, Result, fund, verify};
+use crate::Restarts;
 
 /// One of a payout's files.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -70,11 +71,11 @@ pub(super) fn spans(record: &Record) -> Result<Vec<(RangeInclusive<u64>, Amount)
 /// final blocks only. The rows `being_credited` count as returned.
 pub async fn write_files(
     fund: &impl Fund,
-    records: &Records,
+    (records, restarts): (&Records, &Restarts),
     (id, being_credited): (&str, &BTreeMap<u64, String>),
     out: &Path,
 ) -> Result<Vec<WrittenFile>> {
-    records.require_none_lost(fund, None).await?;
+    records.require_none_lost(fund, restarts, None).await?;
     let (order, bank) = fund::paid(fund, id).await?;
     let record = records.open(id, bank.seal)?;
     verify(fund, &order, &record).await?;

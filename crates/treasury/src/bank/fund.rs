@@ -23,6 +23,12 @@ pub trait Fund {
         visit: impl FnMut(Member, Option<u64>),
     ) -> impl Future<Output = std::result::Result<Option<u64>, Error>>;
 
+    /// Those of the `addresses` that any member has left.
+    fn former_among(
+        &self,
+        addresses: &[Address],
+    ) -> impl Future<Output = std::result::Result<Vec<Address>, Error>>;
+
     /// The units of a first run on its chain, by which lists are cut.
     fn first_run(&self) -> impl Future<Output = std::result::Result<Units, Error>>;
 }
@@ -41,6 +47,14 @@ impl Fund for Reader {
         visit: impl FnMut(Member, Option<u64>),
     ) -> std::result::Result<Option<u64>, Error> {
         self.each_numbered_member(visit, |_, _| ()).await
+    }
+
+    async fn former_among(
+        &self,
+        addresses: &[Address],
+    ) -> std::result::Result<Vec<Address>, Error> {
+        let known = crate::batch::read_excerpt(self, &[], addresses).await?.0;
+        Ok(known.former.into_iter().map(|it| it.address).collect())
     }
 
     async fn first_run(&self) -> std::result::Result<Units, Error> {

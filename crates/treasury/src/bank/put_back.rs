@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, HashMap};
 use marrowgate_types::Address;
 
 use super::fund::numbers;
+use super::returns::is_put_back;
 use super::{BankError, Entry, Fund, Payout, Record, Records, Reference, Result, Returns};
 use crate::list::IDS_PER_VIEW;
-use crate::{Digest, Due, Error, ListRow, Order, Payee, Payment};
+use crate::restarts::FIRST_AFTER_LOSS;
+use crate::{Digest, Due, Error, ListRow, Order, Payee, Payment, Upload};
 
 /// The record of the lost payout `id`, and what pays it again. With `by_ids`, the treasurer vouches that each id
 /// means the same person as it did, even if they have another number now.
@@ -69,7 +71,12 @@ async fn of_members(fund: &impl Fund, record: &Record, due: Due, by_ids: bool) -
         (payees(Vec::new()).await?.0, Reference { seal: record.seal(), row: 0 });
     let gross = record.entries().map(|it| Ok(it?.row().amount)).sum::<Result<_>>()?;
     let mut payout = Payout::new(&record.header().id, gross, due, revision, record.seal());
-    let (mut entries, mut strangers) = (record.entries(), Vec::new());
+    let (mut entries, mut strangers, mut rekeyed) = (record.entries(), Vec::new(), Vec::new());
+    let uploads: Vec<Upload> = fund.view("uploads", &record.header().id).await?;
+    // If the chain still has its upload, it has the register of the record too.
+    let is_of_this_history = uploads.iter().any(|it| {
+        !is_put_back(&it.order) && it.order.kind.bank().is_some_and(|it| it.seal == record.seal())
+    });
     while let batch @ [_, ..] = &*entries.by_ref().take(IDS_PER_VIEW).collect::<Result<Vec<_>>>()? {
         let (_, found) = payees(Vec::from_iter(batch.iter().map(|it| &*it.id))).await?;
         if found.len() != batch.len() {
@@ -85,19 +92,43 @@ async fn of_members(fund: &impl Fund, record: &Record, due: Due, by_ids: bool) -
             .zip(&by_id)
             .flat_map(|(it, found)| [found.unwrap_or(it.address), it.address]);
         let numbers = numbers(fund, revision, both).await?;
+        let vacant = batch.iter().zip(numbers.as_chunks().0).filter(|(_, [_, at])| at.is_none());
+        let vacant = Vec::from_iter(vacant.map(|it| it.0.address));
+        let former =
+            if vacant.is_empty() { Vec::new() } else { fund.former_among(&vacant).await? };
         for ((entry, by_id), &[of_id, at_address]) in
             batch.iter().zip(by_id).zip(numbers.as_chunks().0)
         {
-            // A restored register gives out numbers and accounts again, but never a key.
-            let by_key =
-                at_address.filter(|_| entry.address.as_member().is_none()).map(|_| entry.address);
+            // A restored register gives out numbers again, and before release 0.7.0 accounts too, but never a key.
+            let is_theirs = |&number: &u64| {
+                entry.address.as_member().is_none()
+                    || (is_of_this_history && number == entry.number)
+            };
+            let by_key = at_address.filter(is_theirs).map(|_| entry.address);
             let by_id = by_id.filter(|_| of_id.is_some_and(|it| by_ids || it == entry.number));
             match by_key.or(by_id) {
+                // The member has an older address than the record's, which may be a thief's.
+                Some(address)
+                    if at_address.is_none()
+                        && !(by_ids
+                            || former.contains(&entry.address)
+                            || is_new_account(address)) =>
+                {
+                    rekeyed.push(format!("{:?} at {}", entry.id, entry.address));
+                }
                 Some(address) => add(&mut payout, &mut last, entry, address),
                 None if entry.row().amount.0 == 0 => {}
                 None => strangers.push(format!("{:?}", entry.id)),
             }
         }
     }
-    if strangers.is_empty() { Ok(payout) } else { Err(BankError::Strangers(strangers)) }
+    if !strangers.is_empty() {
+        return Err(BankError::Strangers(strangers));
+    }
+    if rekeyed.is_empty() { Ok(payout) } else { Err(BankError::UnknownKeys(rekeyed)) }
+}
+
+/// Whether it is an account that was given out after a loss.
+fn is_new_account(address: Address) -> bool {
+    address.as_member().is_some_and(|(_, number)| number >= FIRST_AFTER_LOSS)
 }

@@ -11,13 +11,13 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use marrowgate_types::{Address, Hash, Timeline};
+use marrowgate_types::{Address, Hash, Height, Timeline};
 
 use super::error::at;
 use super::fund::sealed;
 use super::returns::is_put_back;
 use super::{BankError, Format, Fund, Header, Record, Report, Result, files};
-use crate::{Digest, Order, Payment, nacha};
+use crate::{Digest, Order, Payment, Restarts, nacha};
 
 const RECORD: &str = "record";
 const WRITTEN: &str = "written";
@@ -181,29 +181,30 @@ impl Records {
     }
 
     /// The id and the seal of each payout whose files have been written, and which the fund lacks.
-    pub(super) async fn lost(&self, fund: &impl Fund) -> Result<Vec<(String, Digest)>> {
-        self.lacking(fund, WRITTEN, |text| text == self.owner).await
+    pub(super) async fn lost(&self, fund: &impl Fund) -> Result<Vec<(String, Digest, ())>> {
+        self.lacking(fund, WRITTEN, |text| (text == self.owner).then_some(())).await
     }
 
-    /// Those of each payout that the fund lacks, and whose note with this `ending` has a text that `counts`.
-    async fn lacking(
+    /// Those of each payout that the fund lacks, and whose note with this `ending` has a text that counts. Each comes
+    /// with what `read` makes of that text.
+    async fn lacking<T: Ord>(
         &self,
         fund: &impl Fund,
         ending: &str,
-        counts: impl Fn(&str) -> bool,
-    ) -> Result<Vec<(String, Digest)>> {
+        read: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<(String, Digest, T)>> {
         let mut lost = Vec::new();
         for path in self.listing()? {
             let Some((id, seal)) = note_name(&path, ending) else { continue };
-            let text = fs::read_to_string(&path);
-            if text.as_ref().is_ok_and(|it| !counts(it.trim())) || has_seal(fund, &seal).await? {
+            let text = fs::read_to_string(&path).map(|it| read(it.trim()));
+            if matches!(text, Ok(None)) || has_seal(fund, &seal).await? {
                 continue;
             }
             match text {
                 // Release 0.6.0 let no other login read a note. That approval is not this officer's.
                 Err(error) if error.kind() == ErrorKind::PermissionDenied && ending == APPROVED => {
                 }
-                text => lost.push(text.map(|_| (id.to_owned(), seal)).map_err(at(&path))?),
+                text => lost.extend(text.map_err(at(&path))?.map(|it| (id.to_owned(), seal, it))),
             }
         }
         lost.sort();
@@ -211,42 +212,37 @@ impl Records {
         Ok(lost)
     }
 
-    /// Fails if a payout that was approved before the chain began this `timeline` is not paid, unless `order` is
-    /// such a payout. Someone else may have written its files. Any two majorities of a board share an officer, so
-    /// this stops a board that lacks that person's notes.
-    pub async fn require_none_in_doubt(
+    /// Fails if the notes tell of a payout that the bank may have paid and the fund lacks, unless `order` deals with
+    /// it. This is the one check before anything is paid to members, or written for the bank.
+    pub async fn require_none_lost(
         &self,
         fund: &impl Fund,
-        timeline: Timeline,
+        restarts: &Restarts,
         order: Option<&Order>,
     ) -> Result<()> {
-        let present = format!(" {timeline}");
-        let is_earlier =
-            |text: &str| text.strip_prefix(&self.owner).is_some_and(|it| it != present);
-        let doubts = self.lacking(fund, APPROVED, is_earlier).await?;
         let own = order.and_then(|it| it.kind.bank()).map(|it| it.seal);
-        if order.is_some_and(is_put_back) || doubts.iter().any(|it| Some(it.1) == own) {
+        let lost = self.lost(fund).await?;
+        if lost.iter().any(|it| Some(it.1) == own) || order.is_some_and(is_put_back) {
             return Ok(());
+        } else if let Some((id, ..)) = lost.into_iter().next() {
+            return Err(BankError::Lost(id));
         }
-        for (id, seal) in doubts {
-            // A corrected proposal may have been paid in its place.
-            if fund.view::<Option<Payment>>("payment", &id).await?.is_none() {
+        // Someone else may have written the files of what this officer has approved. Any two majorities of a board
+        // share an officer, so this stops a board that lacks that person's notes.
+        let loss_of = |text: &str| {
+            let then = text.strip_prefix(&self.owner)?.trim().parse();
+            then.map_or(Some(Height::ZERO), |then| restarts.loss_since(then))
+        };
+        for (id, seal, loss) in self.lacking(fund, APPROVED, loss_of).await? {
+            // A corrected proposal may have been paid in its place, but not a mistaken one that the loss has revived.
+            let paid = fund.view::<Option<Payment>>("payment", &id).await?;
+            let is_replaced = paid.is_some_and(|it| it.height < loss.0 || is_put_back(&it.order));
+            if !is_replaced && Some(seal) != own {
                 let notes = self.named(&id, seal, APPROVED);
                 return Err(BankError::InDoubt(id, notes));
             }
         }
         Ok(())
-    }
-
-    /// Fails if the fund lacks a payout whose files have been written, unless `order` is such a payout.
-    pub async fn require_none_lost(&self, fund: &impl Fund, order: Option<&Order>) -> Result<()> {
-        let (lost, own) = (self.lost(fund).await?, order.and_then(|it| it.kind.bank()));
-        match lost.first() {
-            Some((id, _)) if lost.iter().all(|it| Some(it.1) != own.map(|it| it.seal)) => {
-                Err(BankError::Lost(id.clone()))
-            }
-            _ => Ok(()),
-        }
     }
 }
 

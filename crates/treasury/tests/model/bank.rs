@@ -21,7 +21,7 @@ use marrowgate_treasury::bank::{
 use marrowgate_treasury::sheet::Source;
 use marrowgate_treasury::{
     Change, Decision, Digest, FundAction, Order, Payment, PaymentKind, Pot, Pots, Proposal,
-    StatementLine, Summary, Terms, Who,
+    Restarts, StatementLine, Summary, Terms, Who,
 };
 use marrowgate_types::{Address, Amount, Params};
 use rand::seq::IndexedRandom;
@@ -184,7 +184,8 @@ impl Town {
 
     /// Whether the records let `order` go ahead. They must unless a payout is lost.
     fn may_pay(&mut self, order: Option<&Order>) -> bool {
-        let checked = block_on(self.records.require_none_lost(&self.now.chain, order));
+        let checked =
+            block_on(self.records.require_none_lost(&self.now.chain, &Restarts::NONE, order));
         assert!(checked.is_ok() || !self.lost().is_empty(), "{checked:?}");
         if checked.is_err() {
             self.see("guarded");
@@ -350,7 +351,7 @@ impl Town {
         let out = self.dir.path().join("files");
         let files = match block_on(write_files(
             &self.now.chain,
-            &self.records,
+            (&self.records, &Restarts::NONE),
             (id, &BTreeMap::new()),
             &out,
         )) {

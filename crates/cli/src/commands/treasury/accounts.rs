@@ -88,7 +88,10 @@ pub(super) async fn show(args: ReadArgs, global: &Global) -> anyhow::Result<()> 
     let (client, register, decimals) =
         (&books.client, books.reader.treasury().register, books.params.decimals);
     let (guardian, mut notes) = (client.guardian(register).await?, Notes::default());
-    notes.add("accounts", books.reader.next_account().await? - 1);
+    notes.add(
+        "accounts",
+        books.reader.account_spans().await?.iter().map(ExactSizeIterator::len).sum::<usize>(),
+    );
     let claimed = client.claimed_and_voided(register).await?;
     notes.add("claimed", claimed.numbers.len());
     notes.add("sponsor", guardian.sponsor.to_string());
@@ -133,9 +136,11 @@ async fn has_working_link(
         BTreeSet::from_iter(ranges.flat_map(|&(first, last)| [first, last.saturating_add(1)]));
     let voided = BTreeMap::from_iter(claimed.voided.iter().flatten().copied());
     let (register, mut kinds) = (books.reader.treasury().register, BTreeSet::new());
-    let next = books.reader.next_account().await?;
-    for number in batch.members.iter().flat_map(|&(first, last)| first.max(1)..=last.min(next - 1))
-    {
+    let spans = books.reader.account_spans().await?;
+    let given = |&(first, last): &(u32, u32)| {
+        spans.iter().flat_map(move |it| first.max(it.start)..=last.min(it.end - 1))
+    };
+    for number in batch.members.iter().flat_map(given) {
         if claimed.numbers.binary_search(&number).is_err()
             && kinds.insert((edges.range(..=number).next_back(), voided.get(&number)))
         {
@@ -300,7 +305,10 @@ pub(super) async fn take_back(args: TakeBack, global: &Global) -> anyhow::Result
         return board.propose(Order::EmptySponsor { to, most }).await?.print(global);
     }
     let numbers = match args.all {
-        true => Vec::from_iter(1..board.books.reader.next_account().await?),
+        true => {
+            let spans = board.books.reader.account_spans().await?;
+            Vec::from_iter(BTreeSet::from_iter(spans.into_iter().flatten()))
+        }
         false => numbers_of(&board, &args.members).await?,
     };
     let agenda = Agenda::read(&board.books).await?;

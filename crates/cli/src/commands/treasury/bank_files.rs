@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use marrowgate_client::api::Level;
 use marrowgate_treasury::bank::{self, WrittenFile};
-use marrowgate_treasury::{Banked, PaymentKind, Reader};
+use marrowgate_treasury::{Banked, PaymentKind, Reader, Restarts};
 use marrowgate_types::Address;
 use serde_json::json;
 
@@ -37,7 +37,7 @@ pub(super) struct PutBack {
     /// The name of the payout that the restore has lost
     #[arg(long, value_name = "NAME")]
     id: String,
-    /// Each id means the same person as when it was paid, even if they have another number now
+    /// Each id means the same person as when it was paid, even if they have another number or address now
     #[arg(long)]
     by_ids: bool,
     #[command(flatten)]
@@ -52,13 +52,15 @@ pub(super) async fn files(
 ) -> anyhow::Result<()> {
     let books = Books::open(connect(global).await?.at(Level::Final), treasury).await?;
     let records = bank_payout::records(&books, global).await?;
-    let latest = Reader::new(&books.client.at(Level::Confirmed), books.reader.treasury());
+    let confirmed = books.client.at(Level::Confirmed);
+    let latest = Reader::new(&confirmed, books.reader.treasury());
     let files = async {
+        let restarts = Restarts::read(&confirmed).await?;
         let credits = match latest.payment(&id).await? {
             Some(_) => bank::rows_being_credited(&latest, &id).await?,
             None => BTreeMap::new(),
         };
-        bank::write_files(&books.reader, &records, (&id, &credits), &out).await
+        bank::write_files(&books.reader, (&records, &restarts), (&id, &credits), &out).await
     };
     let files = files.await;
     let (files, mut notes) = (files.context("not all files were written")?, Notes::default());

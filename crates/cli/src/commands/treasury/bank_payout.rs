@@ -20,6 +20,7 @@ use super::books::Books;
 use super::desk::{Desk, SendArgs, under_way};
 use super::in_line::Whose;
 use super::list::{self, MAX_OVERTAKEN, OVERTAKEN};
+use super::losses::require_none_lost;
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::stream::{Cell, Stream};
@@ -132,29 +133,6 @@ pub(super) async fn records(books: &Books, global: &Global) -> anyhow::Result<Re
         .map_or(first.clone(), |it| it.join("marrowgate-bank-records"));
     let (chain, fund) = (books.client.chain_id().await?, books.reader.treasury().fund);
     Ok(Records::new([first, second], chain, fund, books.params.decimals))
-}
-
-/// Stops if the chain lacks a payout that the bank may have paid, unless `order` is that one.
-pub(super) async fn require_none_lost(
-    books: &Books,
-    order: Option<&Order>,
-    global: &Global,
-) -> anyhow::Result<()> {
-    let (records, timeline) =
-        (records(books, global).await?, books.client.status().await?.timeline);
-    records.require_none_lost(&books.reader, order).await.context("nothing was sent")?;
-    records.require_none_in_doubt(&books.reader, timeline, order).await.context("nothing was sent")
-}
-
-/// What [`require_none_lost`] would say of `order`, for a dry run.
-pub(super) async fn lost_in_the_way(
-    books: &Books,
-    order: &Order,
-    global: &Global,
-) -> Option<String> {
-    order.kind.has_rows().then_some(())?;
-    let refusal = require_none_lost(books, Some(order), global).await.err()?;
-    Some(refusal.root_cause().to_string())
 }
 
 impl BankArgs {

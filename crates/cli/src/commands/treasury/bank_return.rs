@@ -174,7 +174,7 @@ async fn credit(
     let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
     let (fund, records) = (&books.reader, bank_payout::records(&books, global).await?);
     if fund.payment(of).await?.is_none() {
-        bank_payout::require_none_lost(&books, None, global).await?;
+        super::losses::require_none_lost(&books, None, global).await?;
     }
     let returns = args.find((&books, &records), of, held).await?;
     if bank.is_given() {

@@ -16,7 +16,7 @@ use super::cost::Cost;
 use super::in_line::{Whose, await_register};
 use super::notes::{Notes, is_verbose};
 use super::trial::Trial;
-use super::{bank_payout, pay, restate};
+use super::{losses, pay, restate};
 use crate::send::{CallArgs, Session, Unnamed, Until, WaitArgs};
 use crate::{Global, show};
 
@@ -154,9 +154,6 @@ impl Desk<'_> {
         match (attempt, self.payer(&ahead, order)?) {
             (Attempt::Follow(id), _) | (_, Some(id)) => self.follow_payment(under_way(id)).await,
             (Attempt::Send(nonce), None) => {
-                if order.kind.has_rows() {
-                    bank_payout::require_none_lost(&self.books, Some(order), self.global).await?;
-                }
                 self.check_approval(&ahead, order, &call)?;
                 self.report_payment(&self.attempt(order, nonce, call).await?)
             }
@@ -351,6 +348,7 @@ impl Desk<'_> {
 
     /// The same, if a short call is to come `first`. It stops unless the sender can pay for both.
     async fn prepare_after(&self, first: Option<Call>, call: Call) -> anyhow::Result<Call> {
+        losses::check_call(&self.books, &call, self.global).await?;
         let trial = Trial::of(&self.books, self.session.signer.address(), call, self.args);
         let Trial { mut call, obstacle, is_long } = trial.await?;
         if let Some(obstacle) = obstacle {

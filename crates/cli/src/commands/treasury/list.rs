@@ -191,6 +191,7 @@ pub(super) async fn pay(args: Pay, global: &Global) -> anyhow::Result<()> {
 /// Uploads what the fund lacks of a list, unless this officer's approval of it must then fail.
 pub(super) async fn upload(desk: &Desk<'_>, plan: &ListPlan<'_>) -> anyhow::Result<()> {
     let (Desk { session, books, .. }, order) = (desk, plan.order());
+    super::losses::require_none_lost(books, Some(order), desk.global).await?;
     if let Some(why) = desk.refusal_of(desk.treasury.begin_list(order)).await? {
         bail!("nothing was sent: {}", crate::show::printable(&why));
     }
@@ -255,7 +256,7 @@ async fn report_dry_run(
         None => pay::shortfall(books, &ahead, order).map(|(_, words)| words),
     };
     run.obstacles.extend(obstacle);
-    run.obstacles.extend(super::bank_payout::lost_in_the_way(books, order, global).await);
+    run.obstacles.extend(super::losses::in_the_way(books, order, global).await);
     run.report(|notes| notes.print(global))
 }
 

@@ -25,6 +25,7 @@ mod in_line;
 mod invite;
 mod list;
 mod list_rows;
+mod losses;
 mod motions;
 mod notes;
 mod old_keys;

@@ -233,7 +233,7 @@ async fn dry_run(
         }
         run.obstacles.push(words);
     }
-    run.obstacles.extend(super::bank_payout::lost_in_the_way(books, order, global).await);
+    run.obstacles.extend(super::losses::in_the_way(books, order, global).await);
     // The fund answers a repeat with the first result, and does not fail it.
     if books.reader.payment(&order.id).await?.is_some_and(|paid| paid.order == *order) {
         run.obstacles.push(format!("{:?} was already paid: use a new id to pay again", order.id));

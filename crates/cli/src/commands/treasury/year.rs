@@ -4,7 +4,7 @@ use anyhow::{bail, ensure};
 use marrowgate_client::api::{Change, ErrorCode, INDEX_LAGS, Level};
 use marrowgate_treasury::books::{self, Booked, Period};
 use marrowgate_treasury::totals::{self, MemberTotals};
-use marrowgate_treasury::{Ahead, Error, Reader, Row, paid_to};
+use marrowgate_treasury::{Ahead, Error, Order, Reader, Row, bank, paid_to};
 use marrowgate_types::{Address, Amount, Timestamp};
 
 use super::books::Books;
@@ -170,7 +170,7 @@ pub(super) async fn statements(args: Args, global: &Global) -> anyhow::Result<()
             let print = |Row { member, amount: paid, withheld, retained, note, number }| {
                 lines += 1;
                 let (number, shares, to) =
-                    (number.to_string(), member.shares.to_string(), paid_to(member.address));
+                    (number.to_string(), shares_in(order, member.shares), paid_to(member.address));
                 let texts = [&*member.id, &number, &order.id, kind, &time, &shares].map(Cell::Text);
                 let money = [paid + withheld + retained, withheld, retained, paid].map(Cell::Money);
                 let cells = texts.into_iter().chain(money).chain([&*to, &note].map(Cell::Text));
@@ -184,4 +184,9 @@ pub(super) async fn statements(args: Args, global: &Global) -> anyhow::Result<()
     let paid = payments.iter().map(|it| it.payment.received()).sum();
     notes.add("lines", lines).add_money("paid", paid, params.decimals);
     table.finish(printed.map(|()| notes), global)
+}
+
+/// The shares by which a row was paid. Those of a payout that was put back are not recorded.
+fn shares_in(order: &Order, shares: u64) -> String {
+    if bank::is_put_back(order) { String::new() } else { shares.to_string() }
 }

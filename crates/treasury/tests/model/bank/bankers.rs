@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_treasury::bank::{Format, Fund, Instruction, Returned};
 use marrowgate_treasury::{Error, ListPlan, Listed, Member, Order, Payee};
-use marrowgate_types::{Amount, Params, Units, encode};
+use marrowgate_types::{Address, Amount, Params, Units, encode};
 use quick_xml::events::Event;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +41,11 @@ impl Fund for Chain {
             visit(member, number);
         }
         Ok(Some(self.summary().revision))
+    }
+
+    async fn former_among(&self, addresses: &[Address]) -> Result<Vec<Address>, Error> {
+        let former = self.register().former.into_iter().map(|it| it.address);
+        Ok(former.filter(|it| addresses.contains(it)).collect())
     }
 
     async fn first_run(&self) -> Result<Units, Error> {

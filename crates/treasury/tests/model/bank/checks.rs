@@ -99,7 +99,7 @@ impl Office {
     fn files(&self, id: &str) -> Vec<marrowgate_treasury::bank::WrittenFile> {
         block_on(write_files(
             &self.chain,
-            &self.records,
+            (&self.records, &Restarts::NONE),
             (id, &BTreeMap::new()),
             &self.dir.path().join("out"),
         ))
