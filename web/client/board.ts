@@ -64,6 +64,7 @@ export type RegisterAction =
   | { MoveShares: { id: string; from: string; to: string; shares: string } }
   | { Appoint: { address: Address; role: Role | null; after: number } }
   | { OfferCashOuts: { terms: CashOutTerms | null; after: number } }
+  | { Reconcile: { timeline: string } }
   | { AppointTrustees: { id: string; trustees: Address[]; threshold: number } };
 
 export type BallotAction =

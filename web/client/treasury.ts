@@ -78,7 +78,12 @@ export type Pot = "Tax" | "Equity" | { Bank: string };
 
 /** A dividend or a list of which a bank pays a part, or the rows that it has returned of one. */
 export interface Banked {
-  due: "Listed" | "ListedDividend" | { Shares: Terms } | { Returned: { from_pot: Amount } };
+  due:
+    | "Listed"
+    | "ListedDividend"
+    | { Shares: Terms }
+    | { Returned: { from_pot: Amount } }
+    | { PutBack: { began_ms: string; is_dividend: boolean } };
   list: List;
   /** The hash of the private record, and the count and the total of what the bank pays. */
   bank: { seal: string; rows: string; total: Amount };

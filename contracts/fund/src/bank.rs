@@ -33,7 +33,7 @@ pub(crate) fn check(order: &Order, due: Due, bank: &BankPart) {
     let is_sound = match due {
         Due::Shares(terms) => terms.are_sound(),
         Due::Returned(origin) => origin.from_pot <= order.amount && order.net() == order.amount,
-        Due::Listed | Due::ListedDividend => true,
+        Due::Listed | Due::ListedDividend | Due::PutBack { .. } => true,
     };
     require!(is_sound && bank.total <= order.amount, "the order's figures contradict each other");
 }

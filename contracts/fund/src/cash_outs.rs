@@ -12,12 +12,12 @@
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BankRun, CashOut, CashOutStage, Digest, HAS_NO_OWNER, Identity, MAX_RETURNS, Member, Payee,
-    Stamp,
+    BankRun, CashOut, CashOutStage, Digest, HAS_NO_OWNER, Identity, MAX_RETURNS, Member,
+    PUT_BACK_IN_SEAL, Payee, Stamp,
 };
 use treasury_core::Added;
 
-use crate::REGISTER;
+use crate::{REGISTER, hold};
 
 /// The sum of the cash-outs that wait, or are in a run that is not settled.
 #[collection]
@@ -152,10 +152,14 @@ pub(crate) fn ask(currency: String) -> u64 {
     number
 }
 
-pub(crate) fn cancel(number: u64) -> (Address, Amount) {
+pub(crate) fn cancel(number: u64, is_unpaid: bool) -> (Address, Amount) {
     let (context, found) = (context(), Found::of(number));
     let CashOut { stage, amount, address, .. } = found.0;
     require!(stage == CashOutStage::Asked, "it is already cancelled, or in a file for the bank");
+    if !is_unpaid {
+        // One that only waited in line at the loss may have been paid as well.
+        hold::forbid(Some(found.2.0.map_or(found.0.time_ms, |stamp| stamp.held_ms)));
+    }
     REGISTER.settled();
     // A key that signs is not lost, so it needs no row, unless it may be stolen.
     let is_payer = context.caller == address && !REGISTER.is_retired(&address);
@@ -170,6 +174,9 @@ pub(crate) fn cancel(number: u64) -> (Address, Amount) {
 }
 
 pub(crate) fn close_run(id: String, first: u64, last: u64, seal: Digest) {
+    if seal[PUT_BACK_IN_SEAL] != [0; 8] {
+        hold::forbid(None);
+    }
     // An officer's call passes the members', among which may be cancels of these very cash-outs.
     Snapshot::OWN.give_way();
     require!(first == last_exported() + 1, "another bank run was closed meanwhile");

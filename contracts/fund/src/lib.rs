@@ -7,6 +7,7 @@
 
 mod bank;
 mod cash_outs;
+mod hold;
 mod lists;
 mod payout;
 mod pots;
@@ -78,6 +79,7 @@ mod methods {
     #[init]
     fn init(ballots: Address) {
         BALLOTS.set(&ballots);
+        hold::init();
     }
 
     /// Only for calls that waited at the move to rules 4.
@@ -145,6 +147,7 @@ mod methods {
     /// Begins the upload of a list, and keeps the present register as its record date.
     #[call(guard = officers_or_staff, max_input = MAX_INPUT_BYTES)]
     fn begin_list(order: Order) {
+        hold::check(&order);
         check_new_id(&order.id);
         lists::begin(order);
     }
@@ -181,7 +184,14 @@ mod methods {
     #[call(max_input = 8)]
     fn cancel_cash_out(number: u64) -> (Address, Amount) {
         emit(&Memo(format!("{CASH_OUT_MEMO}{number}")));
-        cash_outs::cancel(number)
+        cash_outs::cancel(number, false)
+    }
+
+    /// The same even on hold, for one that lies between those of a run which is put back, and was not paid.
+    #[call(guard = officers_or_staff, max_input = 8)]
+    fn cancel_unpaid(number: u64) -> (Address, Amount) {
+        emit(&Memo(format!("{CASH_OUT_MEMO}{number}")));
+        cash_outs::cancel(number, true)
     }
 
     /// Tells programs that were written for release 0.5.0 what to do instead.
@@ -230,6 +240,7 @@ mod methods {
             named.into_iter().for_each(|it| it.require_like(rows::register_of(&payment)));
             return Decision::AlreadyDone(payment);
         }
+        hold::check(&order);
         let current = basis.filter(|basis| basis.is_current());
         check_new_id(&order.id);
         // Checking many returns outlasts the first run, in which alone a call can give way.
@@ -270,6 +281,12 @@ mod methods {
     #[view]
     fn basis() -> Basis {
         APPROVALS.basis()
+    }
+
+    /// The timeline for whose loss the treasury is on hold, if it is.
+    #[view]
+    fn hold() -> Option<Digest> {
+        hold::cause().map(|loss| loss.timeline)
     }
 
     #[view]

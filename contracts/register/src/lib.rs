@@ -24,7 +24,7 @@ use marrowgate_treasury_types::{
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::identity::Person;
 use treasury_core::layout::{
-    BEFORE_RULES_4_MS, CASH_OUT_OFFER, DENIALS, Departure, FORMER, RECOVERY, Register, STAFF,
+    BEFORE_RULES_4_MS, CASH_OUT_OFFER, DENIALS, Departure, FORMER, RECONCILED, RECOVERY, Register, STAFF,
     STATED, TERM, TERM_MS, TOTALS, Term,
 };
 use treasury_core::panels::{self, PANELS};
@@ -415,6 +415,7 @@ fn is_done(action: &RegisterAction) -> bool {
         }
         RegisterAction::MoveShares(transfer) => return daily::is_transferred(transfer),
         RegisterAction::AppointTrustees(panel) => return panels::is_appointed(panel),
+        RegisterAction::Reconcile { timeline } => return RECONCILED.contains(timeline),
         RegisterAction::OfferCashOuts { terms: None, .. } => {}
         RegisterAction::OfferCashOuts {
             terms: Some(CashOutTerms { currency, step, .. }), ..
@@ -491,6 +492,10 @@ fn take(action: RegisterAction) -> Summary {
         RegisterAction::MoveShares(transfer) => daily::transfer_shares(&transfer),
         RegisterAction::AppointTrustees(panel) => {
             PANELS.insert(&panel.id, &panel);
+            REGISTER.summary()
+        }
+        RegisterAction::Reconcile { timeline } => {
+            RECONCILED.insert(&timeline, &());
             REGISTER.summary()
         }
         RegisterAction::OfferCashOuts { terms, .. } => {

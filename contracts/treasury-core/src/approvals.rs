@@ -103,6 +103,7 @@ impl Action for RegisterAction {
                 | Self::Appoint { .. }
                 | Self::OfferCashOuts { .. }
                 | Self::AppointTrustees(_)
+                | Self::Reconcile { .. }
         )
     }
 
@@ -118,7 +119,10 @@ impl Action for RegisterAction {
             Self::MoveShares(transfer) => has_changed(&transfer.from) || has_changed(&transfer.to),
             Self::Appoint { address, after, .. } => register.post(address).appointments != *after,
             Self::OfferCashOuts { after, .. } => register.cash_out_offer().1 != *after,
-            Self::SetOfficers(_) | Self::Recover(_) | Self::AppointTrustees(_) => false,
+            Self::SetOfficers(_)
+            | Self::Recover(_)
+            | Self::AppointTrustees(_)
+            | Self::Reconcile { .. } => false,
         }
     }
 

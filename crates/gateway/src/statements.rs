@@ -46,7 +46,7 @@ fn list_of(own: Option<&Row>) -> List {
 
 fn own_part(Banked { due, is_put_back, .. }: Banked, own: Option<&Row>) -> Banked {
     let due = match due {
-        Due::Shares(_) | Due::Listed | Due::ListedDividend => due,
+        Due::Shares(_) | Due::Listed | Due::ListedDividend | Due::PutBack { .. } => due,
         Due::Returned(_) => {
             Due::Returned(Origin { seal: [0; 32], chunks: 0, from_pot: Amount::ZERO })
         }

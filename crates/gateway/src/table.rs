@@ -261,6 +261,7 @@ pub(crate) const FUND: Methods = Methods {
         "propose_only_on", "propose_titled_on", "prospect", "returns", "revoke", "revoke_all",
         "rows", "rows_to_pay",
         "keep_register", "propose_dated_on", "rows_by_record",
+        "cancel_unpaid", "hold",
         "set_aside", "settle_bank_run", "title", "uploaded", "uploads",
     ],
 };

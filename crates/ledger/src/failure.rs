@@ -153,6 +153,11 @@ pub enum Cause {
          contract, attach them to a call"
     )]
     StrandsTokens,
+    #[error(
+        "the chain lost blocks while it ran, and its contract then lets no call go on. Find out what those blocks \
+         did before you send it again"
+    )]
+    LostBlocks,
 }
 
 /// Why one contract's call of another fails the whole transaction.
@@ -380,7 +385,7 @@ impl Cause {
             Self::BadHandle => "bad_handle",
             Self::NotUtf8 => "not_utf8",
             Self::Arithmetic => "arithmetic",
-            Self::Stopped { .. } => "stopped",
+            Self::Stopped { .. } | Self::LostBlocks => "stopped",
             Self::NotOpen => "not_open",
             Self::NotAuthority => "not_authority",
             Self::NotSteward { .. } => "not_steward",
@@ -397,9 +402,9 @@ impl Cause {
         }
     }
 
-    /// Whether another transaction ended the call, and not the call's own course.
+    /// Whether another transaction or a restart ended the call, and not the call's own course.
     pub fn is_interruption(&self) -> bool {
-        matches!(self, Self::Cancelled { .. } | Self::Stopped { .. })
+        matches!(self, Self::Cancelled { .. } | Self::Stopped { .. } | Self::LostBlocks)
     }
 }
 

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Action, Address, Allocation, Amount, Body, Call, Conditions, Continuation, Fuel, Genesis, Hash,
-    Nonce, ORDER_LIFE_MS, Params, Producer, Rules, Signature, Timestamp, Transaction, TxId, Units,
-    encode,
+    Action, Address, Allocation, Amount, BlockHash, BlockRef, Body, Call, Conditions, Continuation,
+    Fuel, Genesis, Hash, Nonce, ORDER_LIFE_MS, Params, Producer, Restart, Round, Rules, Signature,
+    Timeline, Timestamp, Transaction, TxId, Units, encode,
 };
 
 use crate::{Begun, Entry, Failure, Ledger, Outcome, Receipt, Result, State};
@@ -364,6 +364,28 @@ impl Sandbox {
     fn tick(&mut self) -> Timestamp {
         self.halt(self.state.params().block_time_ms);
         self.clock
+    }
+
+    /// Makes the first block of a new timeline, which declares a loss unless it `is_lossless`.
+    pub fn restart(&mut self, is_lossless: bool) -> Timeline {
+        let state = self.state().clone();
+        let (ledger, epoch) = (state.ledger(), state.epoch());
+        let (round, hash) = (Round::first_of(epoch.number), BlockHash::ZERO);
+        let restart = Restart {
+            base: BlockRef { round, height: state.height(), hash, state_root: state.root() },
+            time: state.time(),
+            parent: epoch.committee.hash(),
+            leavers: Vec::new(),
+            cards: Vec::new(),
+            sound: epoch.committee.ids().filter(|_| is_lossless).collect(),
+            neighbours: Vec::new(),
+        };
+        let (timeline, handover) = (restart.timeline(), restart.into_handover());
+        let made = ledger.begin_with(self.rules(), &state, Some(&handover)).and_then(|begun| {
+            ledger.finish_with(&begun, state.next_slot_start(), Some(&handover), [])
+        });
+        self.adopt(made.expect("a restart's first block runs"));
+        timeline
     }
 
     /// Goes on from a block that the caller has made on [`Sandbox::state`].

@@ -142,6 +142,24 @@ pub fn landed_at(sender: &Address, nonce: u64) -> Option<Landing> {
     host::landed_at(&sender.0, nonce).map(|[height, time_ms]| Landing { height, time_ms })
 }
 
+/// A restart of the chain which has declared that final blocks may be lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Loss {
+    /// The timeline that it began.
+    pub timeline: [u8; 32],
+    /// The time of the last block that was kept.
+    pub base_ms: u64,
+}
+
+/// The last such restart under rules 7 or later. Each stops the running call of a contract that uses this.
+pub fn last_loss() -> Option<Loss> {
+    let bytes = host::last_loss()?;
+    Some(Loss {
+        timeline: *bytes.first_chunk()?,
+        base_ms: u64::from_le_bytes(*bytes.last_chunk()?),
+    })
+}
+
 /// A stretch of time in which the chain made no block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Halt {

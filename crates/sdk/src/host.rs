@@ -32,6 +32,7 @@ mod raw {
         fn halt_at(time_ms: *const u64, out: *mut [u64; 2]) -> i32;
         fn landed_at(sender: *const u8, nonce: *const u64, out: *mut [u64; 2]) -> i32;
         fn give_way(store: u32);
+        fn last_loss(out: *mut [u8; 40]) -> i32;
         fn event(name: *const u8, name_len: usize, data: *const u8, data_len: usize);
         fn storage_get(store: u32, key: *const u8, key_len: usize, out: *mut u8, cap: usize) -> i32;
         fn storage_set(key: *const u8, key_len: usize, value: *const u8, value_len: usize);
@@ -98,6 +99,11 @@ pub(crate) fn landed_at(sender: &[u8; 32], nonce: u64) -> Option<[u64; 2]> {
 
 pub(crate) fn give_way(store: u32) {
     unsafe { raw::give_way(store) }
+}
+
+pub(crate) fn last_loss() -> Option<[u8; 40]> {
+    let mut out = [0; 40];
+    (unsafe { raw::last_loss(&mut out) } == 0).then_some(out)
 }
 
 pub(crate) fn event(name: &str, data: &[u8]) {

@@ -42,10 +42,17 @@ pub enum Due {
     Shares(Terms),
     /// A list, whose rows say who pays them.
     Listed,
-    /// The same, for a dividend that is put back.
+    /// The same, for a dividend that was put back under rules 6.
     ListedDividend,
     /// A list of rows that the bank did not pay. Each has the address and the amount that it had then.
     Returned(Origin),
+    /// A list or a dividend that is put back under rules 7 or later.
+    PutBack {
+        /// When the lost payout began, in milliseconds since 1970.
+        began_ms: u64,
+        /// Whether it was a dividend.
+        is_dividend: bool,
+    },
 }
 
 /// The payout whose rows have come back.

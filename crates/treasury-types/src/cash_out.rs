@@ -82,3 +82,5 @@ pub struct BankRun {
 pub const CASH_OUT_MEMO: &str = "cash-out ";
 /// In the refusal of a refund whose address leads to no row.
 pub const HAS_NO_OWNER: &str = "waits until the board has said whose key paid it";
+/// The part of a run's seal that is zero if it was put back after a loss, and so has no file of its own.
+pub const PUT_BACK_IN_SEAL: core::ops::Range<usize> = 16..24;

@@ -35,7 +35,8 @@ pub use ballot::{
 pub use banked::{BankPart, Banked, Due, Origin};
 pub use batch::{Batch, Excerpt, MAX_BATCH_CHANGES, Piece, ShareTransfer};
 pub use cash_out::{
-    BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, HAS_NO_OWNER, MAX_RETURNS, Stamp,
+    BankRun, CASH_OUT_MEMO, CashOut, CashOutStage, CashOutTerms, HAS_NO_OWNER, MAX_RETURNS,
+    PUT_BACK_IN_SEAL, Stamp,
 };
 pub use election::{
     BallotDetails, BallotResult, BallotRules, CANDIDATES_PER_CHUNK, Count, MAX_CANDIDATES,

@@ -98,7 +98,13 @@ impl PaymentKind {
     /// Whether it is a dividend, even one that was put back as a list.
     pub fn is_dividend(self) -> bool {
         self.terms().is_some()
-            || matches!(self, Self::Banked(Banked { due: Due::ListedDividend, .. }))
+            || matches!(
+                self,
+                Self::Banked(Banked {
+                    due: Due::ListedDividend | Due::PutBack { is_dividend: true, .. },
+                    ..
+                })
+            )
     }
 
     /// Whether it pays the members of a record date.
@@ -209,6 +215,14 @@ pub struct Payment {
 }
 
 impl Payment {
+    /// When it began, or else the lost payout that it has put back. That decides its year.
+    pub fn began_ms(&self) -> u64 {
+        match self.order.kind {
+            PaymentKind::Banked(Banked { due: Due::PutBack { began_ms, .. }, .. }) => began_ms,
+            _ => self.time_ms,
+        }
+    }
+
     /// What it left to the bank.
     pub fn by_bank(&self) -> Amount {
         self.order.kind.bank().unwrap_or_default().total

@@ -216,6 +216,11 @@ pub enum RegisterAction {
     },
     /// Names the trustees of a meeting's secret ballots.
     AppointTrustees(crate::Panel),
+    /// Says that whatever the bank paid on the blocks that a restart has lost is on the chain again.
+    Reconcile {
+        /// The timeline that the restart began.
+        timeline: Digest,
+    },
 }
 
 /// Money that was sent to the register and the ballots by mistake, and where it goes.

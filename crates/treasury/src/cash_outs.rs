@@ -1,7 +1,6 @@
 //! The calls and views of cash-outs, and the references by which a bank knows them.
 
 use std::collections::HashMap;
-use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use marrowgate_types::{Address, Amount, Call, Hash, encode};
@@ -19,8 +18,6 @@ use crate::{
 const CASH_OUTS: &[u8] = b"C";
 /// How the seal of a run ends whose numbers an earlier file for the bank may have had.
 const REUSING: [u8; 8] = [0; 8];
-/// The part of a seal that is zero if its run was put back.
-const PUT_BACK: Range<usize> = 16..24;
 
 /// All that the fund stores of a cash-out.
 #[derive(Debug, Clone)]
@@ -62,7 +59,7 @@ pub fn seal_of(record: &[u8], reuses_numbers: bool) -> Digest {
 /// They keep the references of its file. Those that `are_renumbered` get references that no file has.
 pub fn put_back_seal(seal: Digest, are_renumbered: bool) -> Digest {
     let mut seal = if are_renumbered { seal_of(&seal, true) } else { seal };
-    seal[PUT_BACK].fill(0);
+    seal[marrowgate_treasury_types::PUT_BACK_IN_SEAL].fill(0);
     seal
 }
 
@@ -93,6 +90,11 @@ impl Treasury {
     /// Gives back the coins of a cash-out that is in no bank run.
     pub fn cancel_cash_out(&self, number: u64) -> Call {
         call(self.fund, "cancel_cash_out", &number, units::CASH_OUT)
+    }
+
+    /// The same while the treasury is on hold, for one that a run which is put back has not paid.
+    pub fn cancel_unpaid(&self, number: u64) -> Call {
+        call(self.fund, "cancel_unpaid", &number, units::CASH_OUT)
     }
 
     /// Puts the cash-outs from `first` to `last` into a bank run.

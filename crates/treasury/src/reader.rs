@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, ErrorCode};
 use marrowgate_treasury_types::{MAX_PAGE, Recovery, proposal_id};
-use marrowgate_types::{Address, Call, Height, encode};
+use marrowgate_types::{Address, Call, Hash, Height, Timeline, encode};
 
 use crate::accounts::account_number;
 use crate::books::Booked;
@@ -136,6 +136,14 @@ impl Reader {
         match view(&self.client, self.treasury.fund, "pots", &()).await {
             Err(error) if error.is_failed_view() => Ok(None),
             pots => pots.map(Some),
+        }
+    }
+
+    /// The timeline for whose loss the treasury is on hold, if it is. A fund of rules 6 or earlier never is.
+    pub async fn hold(&self) -> Result<Option<Timeline>> {
+        match view::<Option<Digest>>(&self.client, self.treasury.fund, "hold", &()).await {
+            Err(error) if error.is_failed_view() => Ok(None),
+            hold => Ok(hold?.map(|it| Timeline(Hash(it)))),
         }
     }
 

@@ -38,7 +38,7 @@ pub fn is_income(kind: PaymentKind) -> bool {
 pub fn counted(mut payments: Vec<Booked>, period: Period) -> Vec<Booked> {
     let range = period.range();
     payments.retain(|it| {
-        is_income(it.payment.order.kind) && range.contains(&Timestamp(it.payment.time_ms))
+        is_income(it.payment.order.kind) && range.contains(&Timestamp(it.payment.began_ms()))
     });
     payments.sort_by_key(|it| it.payment.height);
     payments

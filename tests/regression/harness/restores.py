@@ -15,7 +15,7 @@ from harness.operating import lose_disks
 from harness.payouts import Decided, Payout
 from harness.people import Person, Request
 from harness.runbook import restart
-from harness.runs import Runs
+from harness.runs import Run, Runs
 
 Register = dict[Person, Person]
 """Each person, and a copy of them as they were."""
@@ -108,16 +108,41 @@ class Restores(Runs):
         ]
         for payout in lost[:1]:
             self.pay_in_haste(payout)
+        self.cancel_in_haste(self.runs[backup.runs :])
         self.catch_up(sorted(lost, key=lambda it: int(it.id[1:])))
-        self.export_again(self.runs[backup.runs :])
+        returned = self.export_again(self.runs[backup.runs :])
         self.clear_doubts()
+        if self.is_held():
+            self.decide(self.words("reconcile"))
+            self.terminal.counts["holds"] += 1
+        self.refund_again()
+        self.credit(returned)
         if self.rng.random() < 0.5:
             self.back_up()
 
+    def is_held(self) -> bool:
+        return "hold" in self.set_up(*self.words("show"))
+
     def pay_in_haste(self, payout: Payout) -> None:
+        """On a chain that began on today's rules, the officer also tries from a machine that has no notes."""
         for words in (self.words("dividend", 100), payout.words):
-            if not self.terminal.run(self.rng.choice(self.officers), *words, "--id", payout.id).returncode:
+            officer, usual = self.rng.choice(self.officers), self.terminal.environment
+            tries = [self.terminal.run(officer, *words, "--id", payout.id)]
+            if not self.seed & 4:
+                self.terminal.change_machine()
+                tries += [self.terminal.run(officer, *words, "--id", payout.id, "--records", "nowhere")]
+                self.terminal.environment = usual
+            if not all(it.returncode for it in tries):
                 raise FaultError("a payout that the bank may have paid can be paid again")
+
+    def cancel_in_haste(self, lost: list[Run]) -> None:
+        """A member finds a request waiting that the bank has paid."""
+        for it in [it for run in lost for it in run.paid if it in self.truth.requests and not self.seed & 4]:
+            key = it.person.key
+            if not self.terminal.run(
+                key.file, *self.words("cash-out", "--cancel", it.reference, *key.options)
+            ).returncode:
+                raise FaultError("a cash-out that the bank has paid was cancelled")
 
     def catch_up(self, lost: list[Payout]) -> None:
         """Changes the register again. A payout is put back last, or before an id passes on."""
@@ -148,9 +173,9 @@ class Restores(Runs):
             self.decide(self.words("import", sheet(rows), *counts, "--yes"))
 
     def put_back(self, payout: Payout) -> None:
-        """If the chain still has its proposal, the board may as well approve that."""
+        """If the chain still has its proposal, a board that has no hold may as well approve that."""
         proposals = [it for it in self.decided.pending if it[0] is payout]
-        if proposals and (self.has_swapped_ids or self.rng.random() < 0.5):
+        if proposals and (self.has_swapped_ids or self.rng.random() < 0.5) and not self.is_held():
             self.approve(proposals[0])
             return
         self.decided.pending = [it for it in self.decided.pending if it not in proposals]
@@ -162,7 +187,7 @@ class Restores(Runs):
         """The officers are asked about each payout that they had approved, and whose files nobody wrote."""
         trial = self.words("dividend", 100, *self.name(), "--dry-run")
         while notes := re.search(
-            r"or delete (\S+) and (\S+\.approved)", self.terminal.run(self.founder, *trial).stderr
+            r"delete (\S+) and (\S+\.approved)", self.terminal.run(self.founder, *trial).stderr
         ):
             if any(Path(notes[1]).name.startswith(f"{it.id}.") for it in self.written):
                 raise FaultError("a payout that was put back is still in doubt")

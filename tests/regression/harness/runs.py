@@ -74,12 +74,12 @@ class Runs(Payouts):
             self.truth.pay(it.person, it.coins)
             self.decide(self.words("bank return", self.references()[it.coins], *self.name()))
 
-    def export_again(self, lost: list[Run]) -> None:
-        """After a restore. A member whom it names as having both the money and the coins gives those back."""
-        for it in [it for it in self.truth.requests if it in self.refunded]:
-            self.truth.requests.remove(it)
-            self.truth.pay(it.person, it.coins)
-            self.must(self.officers[0], *self.words("cash-out", "--cancel", it.reference))
+    def export_again(self, lost: list[Run]) -> list[Request]:
+        """After a restore. A member whom it names as having both the money and the coins gives those back.
+
+        It gives the requests whose return must be credited again.
+        """
+        returned = list[Request]()
         for run in lost:
             waiting, words = self.truth.requests, self.exporting(run.id, [])
             (self.folder / f"{run.id}.xml").unlink(missing_ok=True)
@@ -89,12 +89,23 @@ class Runs(Payouts):
             if (self.folder / f"{run.id}.xml").exists():
                 raise FaultError("a run that the bank has had was written again")
             self.truth.requests = [it for it in waiting if it not in run.paid + run.returned]
-            self.credit([it for it in run.returned if it in waiting])
+            returned += [it for it in run.returned if it in waiting]
             for it in [it for it in run.paid if it not in waiting]:
                 self.truth.pay(it.person, -it.coins)
                 back = ("transfer", self.treasury, it.coins, *self.name(), *it.person.key.options)
                 self.must(it.person.key.file, *back)
             self.terminal.counts["runs put back"] += 1
+        return returned
+
+    def refund_again(self) -> None:
+        """Putting a run back has cancelled those that lie among its own."""
+        rows = csv.DictReader(io.StringIO(self.must(self.founder, *self.words("bank list"))))
+        cancelled = [int(Decimal(it["amount"])) for it in rows if it["stage"] == "cancelled"]
+        for it in [it for it in self.truth.requests if it in self.refunded]:
+            self.truth.requests.remove(it)
+            self.truth.pay(it.person, it.coins)
+            if it.coins not in cancelled:
+                self.must(self.officers[0], *self.words("cash-out", "--cancel", it.reference))
 
     def check(self) -> None:
         super().check()

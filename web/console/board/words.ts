@@ -124,6 +124,8 @@ function registerAction(action: RegisterAction, money: Money): string {
     const { id, trustees, threshold } = action.AppointTrustees;
     return `Appoint ${trustees.join(", ")} as the trustees of the meeting ${quoted(id)}. Any ${threshold} of them together can decrypt its secret ballots.`;
   }
+  if ("Reconcile" in action)
+    return "End the hold that began when the chain lost blocks. Approve only if every payout and bank run that the bank has had is on the chain again, and the lost changes of the board and the register have been repeated.";
   if ("OfferCashOuts" in action) {
     const { terms } = action.OfferCashOuts;
     if (!terms) return "Take no new cash-outs.";

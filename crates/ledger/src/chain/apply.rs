@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Address, Continuation, Handover, Rules, Timestamp, Transaction};
+use marrowgate_types::{Address, Continuation, Handover, Rules, Timeline, Timestamp, Transaction};
 
 use crate::chain::versions::procedures;
 use crate::engine::block::Block;
@@ -21,6 +21,8 @@ const EXTENDED_RECEIPT_BYTES: u64 = 64 << 20;
 pub struct Begun {
     pub(crate) block: Block,
     parent: State,
+    /// The timeline that it begins with a loss, if it does.
+    loss: Option<Timeline>,
     extensions: u8,
     /// The receipts so far, which its extensions share.
     receipts: Vec<Arc<[Receipt]>>,
@@ -31,14 +33,15 @@ pub struct Begun {
 
 impl Begun {
     /// Runs what a new `block` does ahead of its slot.
-    fn ahead(mut block: Block, parent: &State) -> Result<Self> {
+    fn ahead(mut block: Block, parent: &State, loss: Option<Timeline>) -> Result<Self> {
+        loss.map_or(Ok(()), |timeline| block.declare_loss(timeline, parent.time()))?;
         (block.procedures.ahead)(&mut block)?;
-        Self::new(block, parent.clone(), 0, (Vec::new(), 0))
+        Self::new(block, (parent.clone(), loss), 0, (Vec::new(), 0))
     }
 
     fn new(
         mut block: Block,
-        parent: State,
+        (parent, loss): (State, Option<Timeline>),
         extensions: u8,
         (mut receipts, mut receipt_bytes): (Vec<Arc<[Receipt]>>, u64),
     ) -> Result<Self> {
@@ -51,7 +54,7 @@ impl Begun {
             || block.left_to_fold > 0
             || block.world.lines.has_ready()?;
         let can_extend = has_work && shares::has_room_to_extend(&block);
-        Ok(Self { block, parent, extensions, receipts, receipt_bytes, can_extend })
+        Ok(Self { block, parent, loss, extensions, receipts, receipt_bytes, can_extend })
     }
 
     /// Whether an extension would run anything.
@@ -71,9 +74,10 @@ impl Begun {
         if !self.can_extend {
             return Ok(self.clone());
         }
-        let Self { mut block, parent, extensions, receipts, receipt_bytes, .. } = self.clone();
+        let Self { mut block, parent, loss, extensions, receipts, receipt_bytes, .. } =
+            self.clone();
         shares::extend(&mut block)?;
-        Self::new(block, parent, extensions.saturating_add(1), (receipts, receipt_bytes))
+        Self::new(block, (parent, loss), extensions.saturating_add(1), (receipts, receipt_bytes))
     }
 
     fn extended_by(self, extensions: u8) -> Result<Self> {
@@ -94,7 +98,7 @@ impl Begun {
                 let mut block = self.parent.child_under(world.rulebook.rules)?;
                 (block.parent_time, block.world.time) = (self.block.parent_time, time);
                 block.world.facts.add_halt(halt)?;
-                Self::ahead(block, &self.parent)?.extended_by(self.extensions)?.resume()
+                Self::ahead(block, &self.parent, self.loss)?.extended_by(self.extensions)?.resume()
             }
         };
         block.world.time = time;
@@ -194,12 +198,30 @@ impl Ledger {
 
     /// [`Self::begin_block`] for a block that names `rules`, which are no earlier than its parent's.
     pub fn begin_under(&self, rules: Rules, parent: &State) -> Result<Begun> {
-        Begun::ahead(parent.child_under(rules)?, parent)
+        self.begin_with(rules, parent, None)
     }
 
-    /// [`Self::begin_block`] under the rules and with the extensions that `block` names.
+    /// The same for a block that may carry a handover.
+    pub fn begin_with(
+        &self,
+        rules: Rules,
+        parent: &State,
+        handover: Option<&Handover>,
+    ) -> Result<Begun> {
+        Begun::ahead(parent.child_under(rules)?, parent, Self::loss_in(rules, handover))
+    }
+
+    /// The timeline that a block with these `rules` and this `handover` begins, if it records a loss. Such a block
+    /// begins otherwise than any other child of its parent.
+    pub fn loss_in(rules: Rules, handover: Option<&Handover>) -> Option<Timeline> {
+        let restart = handover?.restart().filter(|it| it.declares_loss())?;
+        Rulebook::of(rules).is_ok_and(|it| it.records_losses).then(|| restart.timeline())
+    }
+
+    /// [`Self::begin_block`] under the rules and with the handover and the extensions that `block` names.
     pub fn begin_as(&self, block: &marrowgate_types::Block, parent: &State) -> Result<Begun> {
-        self.begin_under(block.rules, parent)?.extended_by(block.extensions)
+        self.begin_with(block.rules, parent, block.handover.as_deref())?
+            .extended_by(block.extensions)
     }
 
     /// Applies the transactions, whose signatures, chain id and total
@@ -224,7 +246,7 @@ impl Ledger {
         self.finish_with(begun, block.time, block.handover.as_deref(), transactions)
     }
 
-    /// [`Self::finish_block`] for a block that may carry a handover.
+    /// [`Self::finish_block`] for a block that may carry a handover, with which it was begun.
     pub fn finish_with<'a>(
         &self,
         begun: &Begun,

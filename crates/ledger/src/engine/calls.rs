@@ -212,7 +212,7 @@ impl Block {
             Some(Location::Running { contract }) => {
                 let live = self.world.schedule.live(contract)?.clone();
                 self.count_cancel(contract, |_| match cause {
-                    Cause::Stopped { .. } => Ok(None),
+                    Cause::Stopped { .. } | Cause::LostBlocks => Ok(None),
                     _ => Ok(Some(Cancelled::new(&live.call, &frozen_input(&live.frozen)?, None))),
                 })?;
                 // Otherwise one member could send again what the board has just stopped.

@@ -14,6 +14,7 @@ mod cover;
 mod guard;
 pub(crate) mod keys;
 pub(crate) mod ledger;
+mod losses;
 pub(crate) mod orders;
 pub(crate) mod procedures;
 pub(crate) mod scheduler;

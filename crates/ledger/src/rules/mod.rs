@@ -81,6 +81,8 @@ pub(crate) struct Rulebook {
     /// Whether the ledger records [when a long call lands](crate::world::landings), and a board's call can
     /// [give way](crate::engine::scheduler::giving_way) to one.
     pub(crate) dates_landings: bool,
+    /// Whether contracts learn of a restart that [declares a loss](crate::engine::losses).
+    pub(crate) records_losses: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -110,6 +112,7 @@ const FIRST: Rulebook = Rulebook {
     names_sponsor_limit: false,
     has_conditions: false,
     dates_landings: false,
+    records_losses: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -171,9 +174,10 @@ const SIXTH: Rulebook = Rulebook {
 const SEVENTH: Rulebook = Rulebook {
     rules: Rules::SEVENTH,
     calls: calls::SEVENTH,
-    // Up to `give_way`.
-    imports: 37,
+    // Up to `last_loss`.
+    imports: 38,
     dates_landings: true,
+    records_losses: true,
     ..SIXTH
 };
 

@@ -202,6 +202,7 @@ imports! {
     token_accept(1) -> true,
     landed_at(3) -> true,
     give_way(1) -> false,
+    last_loss(1) -> true,
 }
 
 pub(crate) fn imports_any(module: &Module, is_sought: impl Fn(&str) -> bool) -> bool {
@@ -452,6 +453,13 @@ impl Host {
     fn give_way(&mut self, [store]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(self.prices().read.base)?;
         self.gives_way_in = Some(self.store(store)?);
+        Ok(0)
+    }
+
+    fn last_loss(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(self.prices().read.base)?;
+        let Some(loss) = self.outlook().facts.last_loss()? else { return Ok(ABSENT) };
+        guest.write(out, &loss)?;
         Ok(0)
     }
 

@@ -9,6 +9,7 @@ const CONTRACT: u8 = 0;
 const HALT: u8 = 1;
 // Prefix 2 is that of `debts`, 8 that of `cancels`, 9 and 10 those of `lines`, and 11 that of `landings`.
 // Prefixes 16 to 19 are those of `changes`, 40 is that of `stakes`, and 41 is a second of `debts`.
+// Prefix 48 is that of `losses`.
 
 /// A shorter gap between two blocks is a leader that missed its turn, and no halt.
 const HALT_SLOTS: u64 = 3;

@@ -29,6 +29,7 @@ pub(crate) mod keyrings;
 mod landings;
 pub(crate) mod layers;
 pub(crate) mod lines;
+mod losses;
 pub(crate) mod namesakes;
 mod paid;
 pub(crate) mod parked;

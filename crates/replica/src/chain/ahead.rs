@@ -11,8 +11,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use marrowgate_ledger::{Begun, State};
-use marrowgate_types::{BlockHash, BlockRef, Continuation, MAX_EXTENSIONS, Timestamp, Units};
+use marrowgate_ledger::{Begun, Ledger, State};
+use marrowgate_types::{
+    BlockHash, BlockRef, Continuation, Handover, MAX_EXTENSIONS, Timestamp, Units,
+};
 
 use super::room::Room;
 use super::{Around, Chain};
@@ -209,6 +211,19 @@ impl Chain {
         });
         self.run_beginning(around, 0);
         None
+    }
+
+    /// The continuations for a child of `parent` that carries `handover`, if that records a loss. It is run on the
+    /// spot, since this happens once for a restart. A fault stops the node when it executes its own block.
+    pub(crate) fn steps_after_loss(
+        &self,
+        parent: BlockRef,
+        handover: Option<&Handover>,
+    ) -> Option<Vec<Continuation>> {
+        let state = &self.execution.ahead.as_ref().filter(|it| it.parent == parent.hash)?.state;
+        Ledger::loss_in(state.epoch().rules, handover)?;
+        let begun = state.ledger().begin_with(state.epoch().rules, state, handover).ok()?;
+        Some(begun.continuations().to_vec())
     }
 
     /// What has been run for a candidate's parent, once that has the extensions which it names.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_ledger::State;
+use marrowgate_ledger::{Ledger, State};
 use marrowgate_store::intact;
 use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Rules, Timestamp, Units};
 
@@ -83,8 +83,9 @@ fn execute(
     if let Some(reason) = flaw(parent, block, weight)? {
         return Ok((Stage::Invalid(reason), false));
     }
-    // What ran ahead of the slot ran under its epoch's rules.
-    let (begun, head_start) = if block.rules == parent.epoch().rules {
+    // What ran ahead of the slot ran under its epoch's rules, and knew of no loss.
+    let has_loss = Ledger::loss_in(block.rules, block.handover.as_deref()).is_some();
+    let (begun, head_start) = if block.rules == parent.epoch().rules && !has_loss {
         beginnings.advance(parent, 0)?;
         (beginnings.get(block.extensions).expect("the extensions have been run"), head_start)
     } else {

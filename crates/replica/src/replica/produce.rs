@@ -121,7 +121,10 @@ impl Replica {
         let handover =
             handover.filter(|it| it.epoch() > epoch.number).map(|it| Box::new((**it).clone()));
         let planned = planned.filter(|_| epoch.rules >= Rules::SIXTH).unwrap_or(0);
-        let begun = (continuations, extensions, planned);
+        let begun = match self.chain.steps_after_loss(turn.parent, handover.as_deref()) {
+            Some(continuations) => (continuations, 0, planned),
+            None => (continuations, extensions, planned),
+        };
         self.role.producer_mut()?.propose((epoch.rules, time), begun, batches, handover);
         Some(())
     }

@@ -82,7 +82,8 @@ pub async fn write_files(
     let (header, done) = (record.header(), returned_rows(fund, &order, &record).await?);
     let returned = BTreeSet::from_iter(done.iter().chain(being_credited.keys()).copied());
     make_folder(out)?;
-    records.note_written(&record)?;
+    let paid = fund::sealed(fund, &bank.seal).await?;
+    records.note_written(&record, paid.map_or(header.made_ms, |it| it.began_ms()))?;
     let write = |file: Result<(FileId, Vec<Credit>)>| {
         let (file, credits) = file?;
         let (rows, returned) =

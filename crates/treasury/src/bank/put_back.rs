@@ -1,6 +1,6 @@
 //! Pays a payout again that a restore has lost, after the bank may have had its files.
 //!
-//! It keeps its id, its seal and its amounts, whatever the shares are now. So its rows go up as a list. Those
+//! It keeps its id, its seal, its day and its amounts, whatever the shares are now. So its rows go up as a list. Those
 //! who had coins get them again, and the bank's part goes into the pot again.
 
 use std::collections::{BTreeMap, HashMap};
@@ -29,9 +29,16 @@ pub async fn put_back(
     }
     let mut payout = match record.header().due {
         Due::Returned(origin) => of_returns(fund, &record, origin.seal).await?,
-        Due::Listed => of_members(fund, &record, Due::Listed, by_ids).await?,
-        Due::Shares(_) | Due::ListedDividend => {
-            of_members(fund, &record, Due::ListedDividend, by_ids).await?
+        lost => {
+            let (is_dividend, began_ms) = (lost != Due::Listed, records.began_ms(&record));
+            // Only a fund that has a hold can record the day.
+            let due = match fund.view::<Option<Digest>>("hold", &()).await {
+                Ok(_) => Due::PutBack { began_ms, is_dividend },
+                Err(error) if !error.is_failed_view() => return Err(error.into()),
+                Err(_) if is_dividend => Due::ListedDividend,
+                Err(_) => Due::Listed,
+            };
+            of_members(fund, &record, due, by_ids).await?
         }
     };
     payout.is_put_back = true;

@@ -3,6 +3,7 @@
 //! A record cannot be made again, so it lies in both before its payout is proposed or approved. It is named
 //! `ID.SEAL.record`. Before the first of its files is written, it gets a *note* named `ID.SEAL.written`, which
 //! says that the bank may have paid, whatever the chain remembers. Each approver has a note `ID.SEAL.approved`.
+//! `ID.SEAL.began` has the time at which the payout began, for putting it back.
 //! Each report of the bank's that speaks of the payout is kept as `ID.SEAL.HASH.report`.
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use crate::{Digest, Order, Payment, Restarts, nacha};
 const RECORD: &str = "record";
 const WRITTEN: &str = "written";
 const APPROVED: &str = "approved";
+const BEGAN: &str = "began";
 const REPORT: &str = "report";
 /// How the name of a file begins until it is whole. What a crash leaves has accounts, so it is not hidden.
 pub const UNFINISHED: &str = "unfinished-bank-file-";
@@ -97,9 +99,17 @@ impl Records {
         Ok(())
     }
 
-    /// Notes that the bank may get the files of `record`.
-    pub(super) fn note_written(&self, record: &Record) -> Result<()> {
+    /// Notes that the bank may get the files of `record`, whose payout began at that time.
+    pub(super) fn note_written(&self, record: &Record, began_ms: u64) -> Result<()> {
+        self.note(record, BEGAN, &began_ms.to_string())?;
         self.note(record, WRITTEN, &self.owner)
+    }
+
+    /// When the payout of `record` began. Release 0.6.0 did not note that, so its payouts count from their proposal.
+    pub(super) fn began_ms(&self, record: &Record) -> u64 {
+        let notes = self.named(&record.header().id, record.seal(), BEGAN);
+        let noted = notes.iter().find_map(|it| fs::read_to_string(it).ok()?.trim().parse().ok());
+        noted.unwrap_or(record.header().made_ms)
     }
 
     /// Keeps `record`, and notes that this officer is about to approve it on that `timeline`.

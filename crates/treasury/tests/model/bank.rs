@@ -410,17 +410,37 @@ impl Town {
         }
     }
 
-    fn put_back(&mut self, id: &str, may_die: bool) -> Outcome {
-        let (record, payout) =
-            match block_on(put_back(&self.now.chain, &self.records, id, false)) {
-                Err(BankError::OriginIsLost) => return Ok(()),
-                Err(BankError::Strangers(_)) => {
-                    self.give_ids(self.intents[&self.filed[id]].ids.clone());
-                    block_on(put_back(&self.now.chain, &self.records, id, false))
-                }
-                found => found,
+    /// Repeats the lost changes to the keys of a payout's record. Says whether anyone has had a later one since.
+    fn rekey_again(&mut self, id: &str) -> bool {
+        let (record, mut has_later) = (self.records.open(id, self.filed[id]).unwrap(), false);
+        for then in record.entries().map(|it| it.unwrap().address) {
+            // A key has its person, and its place among theirs.
+            let (person, nth) = (usize::from(then.0[1]), then.0[2]);
+            has_later |= nth < self.now.keys[person].0[2];
+            if nth > self.now.keys[person].0[2] {
+                self.now.keys[person] = then;
+                self.amend(&[rekey(&self.now.ids[person], then)]);
             }
-            .map_err(|it| it.to_string())?;
+        }
+        has_later
+    }
+
+    fn put_back(&mut self, id: &str, may_die: bool) -> Outcome {
+        let attempt =
+            |town: &Self, by_ids| block_on(put_back(&town.now.chain, &town.records, id, by_ids));
+        let mut found = attempt(self, false);
+        if let Err(BankError::Strangers(_)) = found {
+            self.give_ids(self.intents[&self.filed[id]].ids.clone());
+            found = attempt(self, false);
+        }
+        if let Err(BankError::UnknownKeys(_)) = found {
+            let has_later = self.rekey_again(id);
+            found = attempt(self, has_later);
+        }
+        let (record, payout) = match found {
+            Err(BankError::OriginIsLost) => return Ok(()),
+            found => found.map_err(|it| it.to_string())?,
+        };
         self.see(if self.intents[&record.seal()].dues == [0; PEOPLE] {
             "returns put back"
         } else {

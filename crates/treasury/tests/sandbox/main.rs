@@ -11,6 +11,7 @@ mod fifth_rules;
 mod full_size;
 mod guards;
 mod heritage;
+mod hold;
 mod identity;
 mod imports;
 mod lapses;

@@ -63,4 +63,16 @@ for desk, key in (("cy", cy), ("di", di)):
 euros, coins = sum(bank.balances.values()) / 100, coop.coins(coop.account(1001))
 say(f"Ada has {euros} euros and {coins} coins, for a dividend of 300")
 assert euros == 300
+if not (coins or CONTROL):
+    sit_at("bob")
+    assert "put-back --id d27" in coop.run("reconcile", key=bob).stderr
+    proposal = coop.do("bank put-back", "--id", "d27", "--new", 1, key=bob)["proposal"]
+    shutil.copytree(WORK / "bob/records", WORK / "cy/records", ignore=shutil.ignore_patterns("*.written"))
+    sit_at("cy")
+    coop.do("approve", proposal, "--new", 1, key=cy)
+    coop.do("approve", coop.do("reconcile", key=cy)["proposal"], key=di)
+    for key in (cy, di):
+        assert coop.run("dividend", 900, "--id", "d27", key=key).returncode
+        coop.do("dividend", 30, "--id", "next", key=key)
+    assert [coop.coins(coop.account(it)) for it in (1001, 1002)] == [10, 310]
 verdict(coins > 0, "a member whom the bank has paid was paid again", "she has her part once")

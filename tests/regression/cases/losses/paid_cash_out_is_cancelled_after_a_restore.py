@@ -45,6 +45,8 @@ assert net.ready(0) == "ready"
 coop.run("cash-out", "--cancel", reference, "--account", account, key=ada)
 if not CONTROL:
     coop.export(*export, "--out", WORK / "again.xml")
+coop.reconcile()
+coop.run("cash-out", "--cancel", reference, "--account", account, key=ada)
 coins = coop.coins(account)
 say(f"Ada has {by_bank} euros and {coins} coins, for a dividend of 300")
 verdict(by_bank + coins > 300, "a member has both the bank's money and the coins", "she has only the money")

@@ -49,6 +49,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile(ann, bob)
 
 sit_at("office")
 refusal = coop.run(*dividend, *["--record", "2027"] * (not CONTROL), key=clerk)

@@ -58,6 +58,7 @@ if not CONTROL:
     coop.join(DEE, "dee-again"), coop.join(ELI, "eli-again")
 net.run(*payment, key=customer)
 
+assert coop.do("accounts")["accounts"] == 5
 say("Dee's old address is now", {coop.account(DEE): "hers", coop.account(ELI): "Eli's"}.get(dees, "nobody's"))
 say("Dee has", coop.coins(coop.account(DEE)), "coins, and Eli", coop.coins(coop.account(ELI)))
 verdict(

@@ -83,6 +83,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile(keys["bob"], keys["carol"])
 
 for officer in ("ann", "carol"):
     sit_at(officer)

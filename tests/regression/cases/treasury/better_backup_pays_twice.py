@@ -26,6 +26,7 @@ for backup in ["nightly"] if CONTROL else ["weekly", "nightly"]:
     net.restore(0, WORK / backup)
     net.start(0, trust_disk=True)
     assert net.ready(0) == "ready"
+    coop.reconcile()
     coop.export(details, "--id", "may", "--out", WORK / "again.xml", *PAYER)
 coop.export(details, "--id", "june", "--out", WORK / "june.xml", *PAYER)
 paying = sorted(it.name for it in WORK.glob("*.xml") if ">600<" in it.read_text())

@@ -37,6 +37,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 sit_at("officer")
 said = coop.run("dividend", 900, "--id", "d").stderr

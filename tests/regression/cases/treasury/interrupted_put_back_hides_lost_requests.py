@@ -28,6 +28,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 net.json("transfer", coop.at, 1)
 terms = (details, "--id", "may", "--out", WORK / "again.xml", *PAYER)

@@ -26,6 +26,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 assert coop.export(details, "--id", "may", "--out", WORK / "again.xml", *PAYER).returncode == 0
 for key, account, coins in (ben, bens, 50), (ada, adas, 100):
     net.json("transfer", coop.at, coins, "--account", account, key=key)

@@ -24,6 +24,7 @@ lose_disks(net)
 net.restore(0, WORK / ("after" if CONTROL else "before"))
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 said = coop.export(details, "--id", "may", "--out", WORK / "again.xml", *PAYER).stderr
 if "move the record to another folder" in said:

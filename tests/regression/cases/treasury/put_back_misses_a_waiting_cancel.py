@@ -27,6 +27,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 hers = coop.table("bank list")[0]["reference"]
 net.begin("running", *coop.words("dividend", 900, "--id", "dividend-2026"))

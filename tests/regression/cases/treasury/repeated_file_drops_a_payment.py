@@ -25,6 +25,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 if not CONTROL:
     coop.do("cash-out", "--cancel", coop.table("bank list")[0]["reference"], "--account", adas, key=ada)

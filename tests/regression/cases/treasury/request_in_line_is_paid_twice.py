@@ -26,6 +26,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 if CONTROL:
     net.ended(request)

@@ -33,6 +33,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 coop.do("move-shares", 1001, 1003, 5, "--id", "gift")
 assert CONTROL or "bank put-back --id d" in coop.run("dividend", 900, "--id", "e", "--dry-run").stderr

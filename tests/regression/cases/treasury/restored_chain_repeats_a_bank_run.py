@@ -34,6 +34,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 coop.do("cash-out", 50, "--account", bens, key=ben)
 june = export("2027-06")

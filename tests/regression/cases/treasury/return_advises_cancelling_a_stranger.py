@@ -23,6 +23,7 @@ lose_disks(net)
 net.restore(0, WORK / "nightly")
 net.start(0, trust_disk=True)
 assert net.ready(0) == "ready"
+coop.reconcile()
 
 assert coop.export(details, "--id", "may", "--out", WORK / "again.xml", *PAYER).returncode == 0
 coop.do("cash-out", 250, "--account", bens, key=ben)

@@ -32,6 +32,7 @@ if not CONTROL:
     net.restore(0, WORK / "backup")
     net.start(0, trust_disk=True)
     assert net.ready(0, 60) == "ready"
+    coop.reconcile()
 in_file, [shown] = pay(1002, "june"), coop.do("statement", 1002)["cash_outs"]
 say("the file has", in_file, "and the statement", shown["reference"])
 verdict(

@@ -17,7 +17,7 @@ use marrowgate_treasury::pain001::{BankAccount, BankFile, Version};
 use marrowgate_treasury::runs::{Instruction, Past, Reclosing, Record, folder_of};
 use marrowgate_treasury::sheet::bank_details;
 use marrowgate_treasury::{
-    BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, Traced, is_put_back,
+    BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, Traced, Treasury, is_put_back,
 };
 use marrowgate_types::{Call, Timestamp};
 
@@ -607,7 +607,9 @@ async fn close(
         Some(failure) => bail!("no file was written: {}", show::printable(&failure.to_string())),
         None => Ok(()),
     };
-    let cancels = to_cancel.map(|it| confirm(desk.treasury.cancel_cash_out(it.number)));
+    let is_held = runs.iter().all(is_put_back) && desk.books.reader.hold().await?.is_some();
+    let cancel = if is_held { Treasury::cancel_unpaid } else { Treasury::cancel_cash_out };
+    let cancels = to_cancel.map(|it| confirm(cancel(&desk.treasury, it.number)));
     stream::iter(cancels).buffer_unordered(CANCELS_AT_ONCE).try_collect::<()>().await?;
     for run in runs {
         confirm(closing(desk, run)).await?;

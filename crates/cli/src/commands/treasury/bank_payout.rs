@@ -10,10 +10,10 @@ use marrowgate_treasury::bank::{
 };
 use marrowgate_treasury::sheet::{LineSpan, Source};
 use marrowgate_treasury::{
-    Ahead, Banked, Digest, Error, Fate, FundAction, Order, Part, PaymentKind, Row, SharedIds,
+    Ahead, Banked, Digest, Due, Error, Fate, FundAction, Order, Part, PaymentKind, Row, SharedIds,
     check_new_name,
 };
-use marrowgate_types::Rules;
+use marrowgate_types::{Rules, Timestamp};
 
 use super::bank_export::{PostalAddress, parse_day, require_near};
 use super::books::Books;
@@ -24,8 +24,8 @@ use super::losses::require_none_lost;
 use super::notes::Notes;
 use super::pay::{self, Asked, Title};
 use super::stream::{Cell, Stream};
-use crate::Global;
 use crate::send::parse_coins;
+use crate::{Global, show};
 
 const USUAL_FOLDER: &str = "bank-records";
 const HEADINGS: [&str; 6] = ["member", "paid", "account", "name", "iban", "bic"];
@@ -513,8 +513,16 @@ pub(super) async fn print_to_pay(
 
 /// The bank's part of an order, after a comma.
 pub(super) fn in_words(kind: PaymentKind, decimals: u8) -> String {
-    let PaymentKind::Banked(Banked { bank, is_put_back, .. }) = kind else { return String::new() };
-    let restored = if is_put_back { ", PUT BACK after a restore" } else { "" };
+    let PaymentKind::Banked(Banked { bank, is_put_back, due, .. }) = kind else {
+        return String::new();
+    };
+    let restored = match due {
+        Due::PutBack { began_ms, .. } => {
+            &format!(", PUT BACK after a restore, as of {}", show::time(Timestamp(began_ms)))
+        }
+        _ if is_put_back => ", PUT BACK after a restore",
+        _ => "",
+    };
     match bank.rows {
         0 => String::new(),
         rows => {

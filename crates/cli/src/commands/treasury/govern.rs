@@ -277,6 +277,9 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             desk.decide(call, amend::describe_board(&officers)).await
         }
         Subject::Other(action) => {
+            if let RegisterAction::Reconcile { .. } = action {
+                super::losses::require_none_lost(&desk.books, None, global).await?;
+            }
             changes::check(&desk.books, &action).await?;
             desk.decide(call, sheet::describe).await
         }
@@ -588,6 +591,9 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
         }
         RegisterAction::Appoint { address, role, .. } => {
             (staff::in_words(address, role), Subject::Other(action))
+        }
+        RegisterAction::Reconcile { timeline } => {
+            (super::losses::in_words(timeline), Subject::Other(action))
         }
         RegisterAction::AppointTrustees(ref panel) => {
             (super::trustee::in_words(panel), Subject::Other(action))

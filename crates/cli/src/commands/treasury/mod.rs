@@ -151,6 +151,8 @@ enum Command {
     Stop(rescue::Stop),
     /// Move money that was sent to the register or the ballots into the treasury
     Recover(rescue::Recover),
+    /// After the chain has lost blocks, say that what the bank paid is put back, so that the treasury pays again
+    Reconcile(desk::SendArgs),
     /// Show a treasury's money, register, officers, dividends and ballots
     Show(report::Show),
     /// Show a member's balance, shares, dividends and votes
@@ -201,6 +203,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Accounts(args) => accounts::show(args, global).await,
         Command::Stop(args) => rescue::stop(args, global).await,
         Command::Recover(args) => rescue::recover(args, global).await,
+        Command::Reconcile(send) => losses::reconcile(send, global).await,
         Command::Show(args) => report::show(args, global).await,
         Command::Statement(args) => report::statement(args, global).await,
     };

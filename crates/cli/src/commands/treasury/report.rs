@@ -46,6 +46,7 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     if let set_aside @ Amount(1..) = reader.set_aside().await? {
         notes.add_money("set_aside", set_aside, books.params.decimals);
     }
+    super::losses::describe(&books, &mut notes).await?;
     super::pot::describe(&books, &mut notes).await?;
     notes.add("reserved", books.client.contract(treasury.fund).await?.reserved);
     let stranded = rescue::total(rescue::stranded(&books).await?);

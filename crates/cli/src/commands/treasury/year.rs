@@ -165,7 +165,7 @@ pub(super) async fn statements(args: Args, global: &Global) -> anyhow::Result<()
     let printed = async {
         for Booked { payment, .. } in &payments {
             let (order, time) =
-                (&payment.order, show::time(Timestamp(payment.time_ms)).to_string());
+                (&payment.order, show::time(Timestamp(payment.began_ms())).to_string());
             let kind = if order.kind.is_dividend() { "dividend" } else { "list" };
             let print = |Row { member, amount: paid, withheld, retained, note, number }| {
                 lines += 1;
