@@ -66,7 +66,7 @@ pub enum BankError {
     OtherRows(String),
     #[error(
         "the payout has {} new accounts and {} changed ones, but you stated --new {} and --changed {}. --dry-run \
-         lists them. Take both counts from records that whoever keeps the bank details cannot edit, and confirm \
+         lists them, and a member who is due nothing is not counted. Take both counts from records that whoever keeps the bank details cannot edit, and confirm \
          each change with its member", found[0], found[1], stated[0], stated[1]
     )]
     WrongNovelties { stated: [u64; 2], found: [u64; 2] },

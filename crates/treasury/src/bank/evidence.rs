@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use marrowgate_types::Hash;
 
 use super::reconcile::{Facts, Reconciler, Subject, place};
-use super::returns::each_numbered;
+use super::returns::{each_numbered, is_put_back};
 use super::{
     BankError, FileId, Findings, Fund, Records, Reference, Report, Result, Returned, files, fund,
 };
+use crate::{Order, Payment, Reader, Row};
 
 /// All that is known of what the bank did with a payout.
 pub struct Evidence {
@@ -69,7 +70,12 @@ impl Evidence {
     }
 
     /// What the new report has shown beside what a treasurer has `named`, and the rows that may be credited for it.
-    pub fn findings(&self, named: &[Returned]) -> (Findings, Vec<Returned>) {
+    /// The rows `being_credited` have a credit that is not final.
+    pub fn findings(
+        &self,
+        named: &[Returned],
+        being_credited: BTreeSet<u64>,
+    ) -> (Findings, Vec<Returned>) {
         let (mut facts, seal) = (self.facts.clone(), self.facts.seal);
         let rows_of = |returned: &Returned| match returned {
             Returned::Row { reference, .. } => {
@@ -77,6 +83,7 @@ impl Evidence {
             }
             Returned::File(name) => self.facts.rows_of(FileId::parse(seal, name)?.number),
         };
+        facts.being_credited = being_credited;
         facts.named = named.iter().filter_map(rows_of).flatten().collect();
         let found = Reconciler::new(&facts, &self.reports).findings(0);
         let rows = found.unpaid.difference(&facts.named).map(|&row| Returned::Row {
@@ -112,6 +119,25 @@ impl Evidence {
             }
         }
         if paid.is_empty() { Ok(()) } else { Err(BankError::ShownPaid(paid)) }
+    }
+
+    /// Fails if `order` credits a return that a report has since shown as paid.
+    pub async fn check_credit(fund: &Reader, records: &Records, order: &Order) -> Result<()> {
+        let Some(origin) = order.kind.origin().filter(|_| !is_put_back(order)) else {
+            return Ok(());
+        };
+        let Some(Payment { order: of, .. }) = fund::sealed(fund, &origin.seal).await? else {
+            return Ok(());
+        };
+        let (evidence, mut named) = (Self::gather(fund, records, &of.id, None).await?, Vec::new());
+        if !evidence.reports.is_empty() && fund.payment(&order.id).await?.is_none() {
+            let add = |row: Row| {
+                named.push(Returned::Row { reference: row.note, amount: None });
+                Ok::<_, BankError>(())
+            };
+            fund.each_row(order, false, add).await?;
+        }
+        evidence.require_unpaid(&named, true)
     }
 
     /// Fails if a report shows any payment as made.

@@ -19,7 +19,7 @@ pub struct Findings {
     pub unpaid: BTreeSet<u64>,
     /// What it leaves in doubt.
     pub held_back: Vec<HeldBack>,
-    /// The ids of the returns of other payouts or payments.
+    /// The ids of the returns and reversals of other payouts or payments. Those of payouts come first.
     pub others: Vec<String>,
     /// The references of payments that were made, though their accounts' details must change.
     pub changes: Vec<String>,
@@ -41,6 +41,8 @@ pub struct HeldBack {
 pub enum Doubt {
     /// It has been credited, but the reports now show a copy that has stayed paid.
     PaidTwice,
+    /// The same for one whose credit is not final yet.
+    BeingCredited,
     /// The reports show a copy that has stayed paid.
     PaidCopy,
     /// The bank calls it a duplicate.
@@ -69,7 +71,7 @@ pub(super) fn place(seal: Digest, notice: &Notice) -> (Subject, Event) {
     if let Some(reference) = Reference::parse(seal, id).filter(|_| *scope == Scope::Payment) {
         return (Subject::Row(reference.row), *event);
     }
-    let lacks_id = id.is_empty() || id.eq_ignore_ascii_case("NOTPROVIDED");
+    let lacks_id = notice.lacks_id();
     let text = format!("{id} {mentions}");
     let file = FileId::first_in(seal, &text).map(|it| it.number);
     let subject = match (&Reference::all_in(seal, &text)[..], file) {
@@ -83,6 +85,12 @@ pub(super) fn place(seal: Digest, notice: &Notice) -> (Subject, Event) {
             return (Subject::Row(only.row), event);
         }
         (_, Some(number)) if *scope != Scope::Payment => Subject::File(number),
+        // Some banks book a file with details that have only its own ids.
+        (_, Some(number))
+            if *event < Event::Rejected || (lacks_id && *event == Event::Returned) =>
+        {
+            Subject::File(number)
+        }
         _ if Reference::is_hinted_at(seal, &text) => Subject::Unnamed(file),
         _ if lacks_id && !notice.is_traced && !text.split(' ').any(Reference::has_form) => {
             Subject::Unnamed(None)
@@ -104,6 +112,8 @@ pub(super) struct Facts {
     pub(super) due: BTreeMap<u64, Amount>,
     /// The rows that have been credited or paid again.
     pub(super) credited: BTreeSet<u64>,
+    /// Those whose credit is under way.
+    pub(super) being_credited: BTreeSet<u64>,
     /// Those that the treasurer names, having asked the bank.
     pub(super) named: BTreeSet<u64>,
 }
@@ -164,10 +174,27 @@ fn times(seen: &[Seen<'_>], event: Event) -> usize {
     days.remove("").unwrap_or(0).max(days.values().sum())
 }
 
+/// A debit that has a return's details is its reversal only if it has the payment's amount or that return's.
+fn discount_charges(all: &mut [Seen<'_>]) {
+    let returns =
+        Vec::from_iter(all.iter().filter(|it| it.event == Event::Returned).map(|it| it.notice));
+    for it in all
+        .iter_mut()
+        .filter(|it| it.notice.may_be_charge && !it.fits && !it.notice.amounts.is_empty())
+    {
+        if !returns.iter().flat_map(|it| &it.amounts).any(|money| it.notice.amounts.contains(money))
+        {
+            it.event = Event::Nothing;
+        }
+    }
+}
+
 /// All that a payout's reports say of it.
 pub(super) struct Reconciler<'a> {
     facts: &'a Facts,
     seen: BTreeMap<Subject, Vec<Seen<'a>>>,
+    /// The files of which every row has been credited, or is being.
+    credited_files: BTreeSet<u64>,
 }
 
 impl<'a> Reconciler<'a> {
@@ -187,7 +214,11 @@ impl<'a> Reconciler<'a> {
                 });
             }
         }
-        Self { facts, seen }
+        seen.range_mut(..Subject::File(0)).for_each(|(_, all)| discount_charges(all));
+        let is_credited =
+            |row| facts.credited.contains(&row) || facts.being_credited.contains(&row);
+        let files = (1..).zip(&facts.files).filter(|(_, (rows, _))| rows.clone().all(is_credited));
+        Self { facts, seen, credited_files: files.map(|it| it.0).collect() }
     }
 
     fn about(&self, subject: Subject) -> impl Iterator<Item = Seen<'a>> {
@@ -196,7 +227,7 @@ impl<'a> Reconciler<'a> {
 
     /// What is said of a row, and of all of its file.
     fn about_row(&self, row: u64) -> Vec<Seen<'a>> {
-        let number = self.facts.files.partition_point(|it| *it.0.end() < row) as u64 + 1;
+        let number = self.facts.file_of(row);
         let of_file = self
             .about(Subject::File(number))
             .filter(|it| it.fits || (it.event == Event::Settled && it.notice.scope == Scope::File));
@@ -247,12 +278,13 @@ impl<'a> Reconciler<'a> {
                     Subject::File(number) if is_claim => wholes.push((Some(number), *it)),
                     Subject::File(number) => {
                         let span = self.facts.rows_of(number).into_iter();
-                        rows.extend(span.flat_map(|it| self.facts.credited.range(it)));
+                        let Facts { credited, being_credited, .. } = self.facts;
+                        rows.extend(span.flat_map(|it| {
+                            credited.range(it.clone()).chain(being_credited.range(it))
+                        }));
                     }
                     Subject::Unnamed(file) if is_claim => wholes.push((file, *it)),
-                    Subject::Other if matches!(it.event, Event::Rejected | Event::Returned) => {
-                        found.others.push(it.notice.id.clone());
-                    }
+                    Subject::Other if is_claim => found.others.extend(it.name_of_other()),
                     Subject::Unnamed(_) | Subject::Other => {}
                 }
             }
@@ -262,14 +294,19 @@ impl<'a> Reconciler<'a> {
         wholes.sort_by_key(|it| !it.1.is_proof());
         wholes.into_iter().for_each(|(file, it)| self.judge_whole(file, it, &mut found));
         found.held_back.sort();
+        found.others.sort_by_key(|it| !Reference::has_form(it));
         found
     }
 
     fn judge_row(&self, row: u64, report: usize, found: &mut Findings) {
         let mut seen = self.about_row(row);
         let is_credited = self.facts.credited.contains(&row);
-        // A file is also called settled once its rejected payments have been taken out.
-        seen.retain(|it| !(is_credited && it.is_of_file && it.event == Event::Settled));
+        let is_under_way = self.facts.being_credited.contains(&row);
+        // A file is also called settled once its rejected payments have been taken out, if any are left.
+        if (is_credited || is_under_way) && !self.credited_files.contains(&self.facts.file_of(row))
+        {
+            seen.retain(|it| !(it.is_of_file && it.event == Event::Settled));
+        }
         let is_paid = Copies::of(&seen).is_any_paid();
         let newest = |wanted: &dyn Fn(&Seen<'_>) -> bool| {
             seen.iter().filter(|it| it.report == report && wanted(it)).max_by_key(|it| it.event)
@@ -277,6 +314,7 @@ impl<'a> Reconciler<'a> {
         let claim = newest(&|it| it.event >= Event::Rejected && !it.is_of_file);
         let (doubt, it) = match claim.or(newest(&|it| it.event >= Event::Settled)) {
             Some(it) if is_credited && is_paid => (Doubt::PaidTwice, it),
+            Some(it) if is_under_way && is_paid => (Doubt::BeingCredited, it),
             _ if is_credited => return found.unpaid.extend(claim.map(|_| row)),
             Some(it) if claim.is_some() => match it.event {
                 _ if !self.facts.due.contains_key(&row) => (Doubt::Unnamed, it),
@@ -323,6 +361,10 @@ impl Facts {
         self.files.get(file as usize - 1).map(|it| it.0.clone())
     }
 
+    fn file_of(&self, row: u64) -> u64 {
+        self.files.partition_point(|it| *it.0.end() < row) as u64 + 1
+    }
+
     /// Whether each figure of a `notice` is that of its `subject`.
     fn fits(&self, subject: Subject, notice: &Notice) -> bool {
         let due = match subject {
@@ -358,6 +400,14 @@ impl Seen<'_> {
         (is_back || self.event == Event::Rejected)
             && self.fits
             && self.notice.has_listed_reason(self.is_of_file)
+    }
+
+    /// An unclear entry is an ordinary one of the account, unless it names some payout's reference.
+    fn name_of_other(&self) -> Option<String> {
+        let Notice { id, mentions, .. } = self.notice;
+        let reference =
+            [&**id].into_iter().chain(mentions.split(' ')).find(|it| Reference::has_form(it));
+        reference.or((self.event != Event::Unclear).then_some(id)).map(String::from)
     }
 
     fn doubt(&self) -> Doubt {

@@ -39,6 +39,8 @@ pub struct Notice {
     pub is_traced: bool,
     /// What has happened.
     pub event: Event,
+    /// Whether it may be only the bank's charge for a return, which its amount then shows.
+    pub may_be_charge: bool,
     /// Each amount that is stated for it.
     pub amounts: Vec<Money>,
     /// The charges that the bank says it has kept.
@@ -177,6 +179,12 @@ fn repeat<T: PartialEq>(all: &mut Vec<T>, one: T) -> Result<()> {
     }
     let is_few = all.len() <= MAX_REPEATS;
     is_few.then_some(()).ok_or_else(|| BadReport::Damaged("an entry repeats a field".into()))
+}
+
+impl Notice {
+    pub(super) fn lacks_id(&self) -> bool {
+        self.id.is_empty() || self.id.eq_ignore_ascii_case("NOTPROVIDED")
+    }
 }
 
 impl Money {

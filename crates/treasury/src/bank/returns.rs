@@ -10,8 +10,8 @@ use super::fund::{self, each_bank_row};
 use super::payout::origin_now;
 use super::{BankError, Entry, FileId, Fund, Payout, Record, Records, Reference, Result, files};
 use crate::{
-    Banked, Digest, Due, Error, Fate, Order, Origin, Page, Part, Payment, PaymentKind, Reader, Row,
-    Upload,
+    Ahead, Banked, Digest, Due, Error, Fate, Order, Origin, Page, Part, Payment, PaymentKind,
+    Reader, Row,
 };
 
 /// What a bank says that it has not paid.
@@ -86,15 +86,20 @@ pub(super) async fn returned_rows(
 /// has the id of that credit. `fund` must show confirmed blocks.
 pub async fn rows_being_credited(fund: &Reader, of: &str) -> Result<BTreeMap<u64, String>> {
     let (seal, mut rows) = (fund::paid(fund, of).await?.1.seal, BTreeMap::new());
-    for Upload { order, chunks, .. } in fund.uploads("").await? {
-        let is_whole = order.kind.upload().is_some_and(|it| it.chunks == chunks);
-        if !is_whole || order.kind.origin().is_none_or(|it| it.seal != seal) {
-            continue;
-        }
-        let proposal = fund.proposal_of(&order).await?.0;
+    // In the order in which a credit moves on, so that none is missed on its way. The uploads add those that have
+    // lapsed or are yet to be proposed, but a fund lists only its first thousand or so.
+    let mut uploads = fund.uploads("").await?;
+    uploads.retain(|it| it.order.kind.upload().is_some_and(|list| list.chunks == it.chunks));
+    let (mut orders, ahead) =
+        (Vec::from_iter(uploads.into_iter().map(|it| it.order)), Ahead::read(fund).await?);
+    orders.extend(ahead.pending().chain(ahead.payments.iter().map(|it| &it.0)).cloned());
+    orders.extend(fund::payouts(fund).await?.into_iter().map(|it| it.order));
+    orders.retain(|it| it.kind.origin().is_some_and(|it| it.seal == seal));
+    for (_, order) in orders.iter().enumerate().filter(|(at, it)| !orders[..*at].contains(it)) {
+        let proposal = fund.proposal_of(order).await?.0;
         let paid = fund.payment(&order.id).await?;
         let is_alive = match &paid {
-            Some(paid) => paid.order == order,
+            Some(paid) => paid.order == *order,
             None => fund.recorded_fate(Part::Fund, proposal).await? != Fate::Revoked,
         };
         if is_alive {
@@ -102,7 +107,7 @@ pub async fn rows_being_credited(fund: &Reader, of: &str) -> Result<BTreeMap<u64
                 rows.extend(Reference::parse(seal, &row.note).map(|it| (it.row, order.id.clone())));
                 Ok::<_, Error>(())
             };
-            fund.each_row(&order, paid.is_some(), note).await?;
+            fund.each_row(order, paid.is_some(), note).await?;
         }
     }
     Ok(rows)

@@ -17,7 +17,8 @@ use marrowgate_treasury::pain001::{BankAccount, BankFile, Version};
 use marrowgate_treasury::runs::{Instruction, Past, Reclosing, Record, folder_of};
 use marrowgate_treasury::sheet::bank_details;
 use marrowgate_treasury::{
-    BankRun, CashOut, CashOutStage, IdSet, Payee, Reader, Traced, Treasury, is_put_back,
+    Ahead, BankRun, CashOut, CashOutStage, IdSet, Order, Payee, PaymentKind, Reader, Traced,
+    Treasury, is_put_back,
 };
 use marrowgate_types::{Call, Timestamp};
 
@@ -632,6 +633,33 @@ async fn read_final(
         let reference = desk.treasury.bank_reference(it.number);
         bail!("{reference} has been credited again, so this run must not go to the bank any more");
     }
+    require_no_credit(desk, &run).await?;
     Record::keep(&args.details, &run, &matched.payments)?;
     Ok((run, matched.payments))
+}
+
+/// Fails if a cash-out of `run` is being credited again, at any stage from its proposal on.
+async fn require_no_credit(desk: &Desk<'_>, run: &BankRun) -> anyhow::Result<()> {
+    let reader = &desk.books.reader;
+    // Read first, so that a credit which lands meanwhile is not missed.
+    let ahead = Ahead::read(reader).await?;
+    let paid = reader.payments().await?.into_iter().map(|it| it.payment);
+    let paid = paid.filter(|it| it.time_ms >= run.time_ms).map(|it| it.order);
+    let open = ahead.pending().chain(ahead.payments.iter().map(|it| &it.0)).cloned();
+    for Order { id, kind, .. } in open.chain(paid) {
+        if let PaymentKind::Returns { hash, .. } = kind
+            && let Some(it) = reader
+                .returns(hash)
+                .await?
+                .iter()
+                .find(|it| (run.first..=run.last).contains(&it.number))
+        {
+            bail!(
+                "{} is being credited again as {id:?}, so this run must not go to the bank. If that is a mistake, \
+                 revoke it",
+                desk.treasury.bank_reference(it.number)
+            );
+        }
+    }
+    Ok(())
 }

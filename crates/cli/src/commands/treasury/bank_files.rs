@@ -89,10 +89,26 @@ pub(super) async fn files(
     notes.json.insert("files".into(), in_json.collect());
     notes.add("payments", files.iter().map(|it| it.rows).sum::<u64>());
     notes.add_money("total", files.iter().map(|it| it.total).sum(), books.params.decimals);
-    notes.text.add(
-        "",
-        "upload each file only once: only the bank can stop a second copy from being paid",
-    );
+    let written = Vec::from_iter(files.iter().filter(|it| it.path.is_some()));
+    if written.len() < files.len() {
+        let (rows, total) = (
+            written.iter().map(|it| it.rows).sum::<u64>(),
+            written.iter().map(|it| it.total).sum(),
+        );
+        notes.text.add(
+            "",
+            format_args!(
+                "of those, the written files have {rows} payments, {}",
+                books.coins(total)
+            ),
+        );
+    }
+    if !written.is_empty() {
+        notes.text.add(
+            "",
+            "upload each file only once: only the bank can stop a second copy from being paid",
+        );
+    }
     notes.print(global)
 }
 

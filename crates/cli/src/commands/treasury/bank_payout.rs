@@ -163,8 +163,8 @@ impl BankArgs {
                 Currency::Open => usual.map(String::from),
                 Currency::Known(known) => Some(known),
                 Currency::Unknown => bail!(
-                    "nothing was sent: the records of the earlier payouts are not here, so their currency is \
-                     unknown. Name their folder with --records, or give the same --currency as they had"
+                    "nothing was sent: this treasury's currency is unknown, since its offer of cash-outs has ended or the \
+                     records of its payouts are not here. Name their folder with --records, or give the same --currency as before"
                 ),
             },
         };

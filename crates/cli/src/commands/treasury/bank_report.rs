@@ -29,7 +29,10 @@ pub(super) fn note(all: &[String], words: &str) {
 
 /// Prints what is left out, and every entry that is held back. Gives the latter.
 pub(super) fn print(Findings { held_back, others, changes, .. }: Findings) -> Vec<HeldBack> {
-    note(&others, "these returns are of other payouts or payments, and are left out");
+    note(
+        &others,
+        "these are of other payouts or payments, and are left out. Give this report for each such payout too",
+    );
     note(&changes, "these were paid, but the bank asks you to correct their accounts' details");
     for it in &held_back {
         eprintln!("held back: {}: {}", name(it), show::printable(&it.words));
@@ -59,6 +62,11 @@ fn step(doubt: Doubt) -> String {
         Doubt::PaidTwice => {
             return "this has been credited, but the bank now shows it as paid, so its member may have it TWICE. \
                 Give any statement that shows it back with --report, or else settle it with them"
+                .into();
+        }
+        Doubt::BeingCredited => {
+            return "its credit awaits approval, but the bank now shows it as paid, so its member would have it TWICE. \
+                Revoke that credit, which `treasury proposals` lists"
                 .into();
         }
         Doubt::PaidCopy => {

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::bank::{BankError, Evidence, HeldBack, Records, Returned, Returns, Rows};
+use marrowgate_treasury::bank::{
+    BankError, Evidence, HeldBack, Records, Returned, Returns, Rows, rows_being_credited,
+};
 use marrowgate_treasury::sheet::returns;
 use marrowgate_treasury::{SharedIds, check_new_name};
 
@@ -111,7 +113,8 @@ impl Return {
         }
         .context("nothing was sent")?;
         if report.is_some() {
-            let (findings, proved) = evidence.findings(&returned);
+            let under_way = rows_being_credited(fund, of).await?.into_keys().collect();
+            let (findings, proved) = evidence.findings(&returned, under_way);
             *held = bank_report::print(findings);
             returned.extend(proved);
         }

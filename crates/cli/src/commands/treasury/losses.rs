@@ -62,7 +62,8 @@ pub(super) async fn require_none_lost(
     Ok(())
 }
 
-/// The same for whatever `call` proposes or approves. Every call passes here before it is signed.
+/// The same for whatever `call` proposes or approves, which must not credit what a kept report shows as paid either.
+/// Every call passes here before it is signed.
 pub(super) async fn check_call(books: &Books, call: &Call, global: &Global) -> anyhow::Result<()> {
     let (call, basis) = without_basis(call.clone());
     let order = match (&*call.method, basis, call.input[..].try_into()) {
@@ -74,7 +75,13 @@ pub(super) async fn check_call(books: &Books, call: &Call, global: &Global) -> a
         _ => None,
     };
     match order.filter(|it| it.kind.has_rows()) {
-        Some(order) => require_none_lost(books, Some(&order), global).await,
+        Some(order) => {
+            require_none_lost(books, Some(&order), global).await?;
+            let records = records(books, global).await?;
+            bank::Evidence::check_credit(&books.reader, &records, &order)
+                .await
+                .context("nothing was sent")
+        }
         None => Ok(()),
     }
 }

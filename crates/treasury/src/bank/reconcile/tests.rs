@@ -348,7 +348,25 @@ fn what_a_treasurer_names_is_checked_against_the_reports() {
     assert_eq!(shown(pain002("RJCT AM04", "", &[])), [false; 4]);
     assert_eq!(shown(pain002("RJCT DU01", "", &[])), [false, false, false, true]);
     assert_eq!(shown(statement(&[batch("DBIT", "5", 2)])), [false, true, true, false]);
+    let detailed = entry("DBIT", "7.5", &tag("TxDtls", &tag("Refs", &tag("MsgId", &file_id()))));
+    assert_eq!(shown(statement(&[detailed])), [false, true, true, false]);
     assert_eq!(shown(statement(&[out(1)])), [false, true, true, false]);
     assert_eq!(shown(statement(&[out(1), out(1), back(1, CLOSED)])), [true, true, true, false]);
     assert_eq!(shown(statement(&[back(1, CLOSED), reversed(&out(1))])), [true, true, true, false]);
+}
+
+#[test]
+fn a_debit_with_a_returns_details_reverses_it_only_by_its_amount_or_its_mark() {
+    let debit = |amount| entry("DBIT", amount, &payment(1, CLOSED));
+    expect(&[&statement(&[back(1, CLOSED), debit("3")])], &[1], &[]);
+    for reversal in [debit("2.5"), reversed(&debit("1"))] {
+        expect(&[&statement(&[back(1, CLOSED), reversal])], &[], &[(1, PaidCopy)]);
+    }
+}
+
+#[test]
+fn a_settled_file_is_named_if_all_of_it_is_credited_or_being_so() {
+    let facts = Facts { being_credited: [3].into(), ..facts("EUR", &[1, 2]) };
+    let held = vec![(1, PaidTwice), (2, PaidTwice), (3, BeingCredited)];
+    assert_eq!(outcome(&facts, &[pain002("ACSC", "", &[])]), (vec![], held));
 }

@@ -72,7 +72,7 @@ impl Reader {
         self.found = [self.found[0] + 1, self.found[1] + named.max(1)];
         // Some banks give a batch one set of details, which names no payment.
         if let [only] = &payments[..]
-            && only.notice.id.is_empty()
+            && only.notice.lacks_id()
             && entry.notice.count > Some(1)
         {
             let mut whole = payments.remove(0);
@@ -178,6 +178,7 @@ impl Part {
             append(&mut notice.words, &format!("(it is {side} {}{mark})", entry.status));
         }
         // Most entries of an account are ordinary ones that have nothing to do with a payout.
-        Ok(Notice { scope, event, day, is_traced: !is_back, ..notice })
+        let may_be_charge = event == Event::Reversed && !(self.is_reversal || entry.is_reversal);
+        Ok(Notice { scope, event, day, may_be_charge, is_traced: !is_back, ..notice })
     }
 }
