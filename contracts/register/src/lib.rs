@@ -24,8 +24,8 @@ use marrowgate_treasury_types::{
 use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::identity::Person;
 use treasury_core::layout::{
-    BEFORE_RULES_4_MS, CASH_OUT_OFFER, DENIALS, Departure, FORMER, RECONCILED, RECOVERY, Register, STAFF,
-    STATED, TERM, TERM_MS, TOTALS, Term,
+    BEFORE_RULES_4_MS, CASH_OUT_OFFER, DENIALS, Departure, FORMER, RECONCILED, RECOVERY, Register,
+    STAFF, STATED, TERM, TERM_MS, TOTALS, Term,
 };
 use treasury_core::panels::{self, PANELS};
 use treasury_core::record_dates::{NAMED, NAMED_TIMES, Record, require_revision};
