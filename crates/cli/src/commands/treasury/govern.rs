@@ -277,9 +277,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
             desk.decide(call, amend::describe_board(&officers)).await
         }
         Subject::Other(action) => {
-            if let RegisterAction::Reconcile { .. } = action {
-                super::losses::require_none_lost(&desk.books, None, global).await?;
-            }
+            super::losses::check_action(&desk.books, &action, global).await?;
             changes::check(&desk.books, &action).await?;
             desk.decide(call, sheet::describe).await
         }

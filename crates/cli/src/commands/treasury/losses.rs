@@ -31,6 +31,18 @@ pub(super) async fn reconcile(send: SendArgs, global: &Global) -> anyhow::Result
     .await
 }
 
+/// Stops the approval of a reconciling while this officer's notes tell of a lost payout.
+pub(super) async fn check_action(
+    books: &Books,
+    action: &RegisterAction,
+    global: &Global,
+) -> anyhow::Result<()> {
+    match action {
+        RegisterAction::Reconcile { .. } => require_none_lost(books, None, global).await,
+        _ => Ok(()),
+    }
+}
+
 pub(super) fn in_words(timeline: [u8; 32]) -> String {
     format!(
         "end the hold of timeline {}: every payout and run that the bank has had is on the chain, and the lost changes \
