@@ -22,6 +22,7 @@ use serde::Serialize;
 
 use super::Check;
 use super::dividends::{cancel_of, cash_out_of, view};
+use super::naming::Naming;
 use super::report::Findings;
 
 /// A treasury's books, and perhaps its members' totals for the same period, as they were printed.
@@ -467,7 +468,8 @@ impl Accounts {
 
     fn check_totals(&self, last: &State, found: &mut Findings) {
         let Some(printed) = &self.totals else { return };
-        let Some(totals) = self.totals_in(last) else {
+        let Some((totals, mut naming)) = self.totals_in(last).zip(Naming::of(last, self.fund))
+        else {
             return found
                 .add(Check::Books, "the members' totals cannot be worked out from the replay");
         };
@@ -479,9 +481,14 @@ impl Accounts {
         };
         let mut right = [totals::HEADINGS.map(String::from)[..columns].to_vec()]
             .into_iter()
-            .chain(totals.rows().map(as_text));
+            .chain(totals.rows(|_, id| id.into()).map(as_text));
+        let mut members = [None].into_iter().chain(totals.members().map(Some));
         let mut pairs = std::iter::from_fn(|| {
-            Some((printed.next(), right.next())).filter(|it| *it != (None, None))
+            let (printed, mut right) = (printed.next(), right.next());
+            if let Some((right, member)) = right.as_mut().zip(members.next().flatten()) {
+                right[0] = naming.settle(member, printed.as_ref().and_then(|it| it.first()));
+            }
+            Some((printed, right)).filter(|it| *it != (None, None))
         });
         if let Some((line, (_, right))) =
             (1..).zip(&mut pairs).find(|(_, (printed, right))| printed != right)

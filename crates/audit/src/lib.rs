@@ -8,6 +8,7 @@ mod books;
 mod dividends;
 mod keys;
 mod lines;
+mod naming;
 mod promises;
 mod replay;
 mod report;

@@ -34,6 +34,7 @@ mod pairing;
 mod pending;
 mod people;
 mod plan;
+pub mod present_ids;
 mod published;
 mod reader;
 mod respelling;

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The prefix under which the register stores the last member to be taken out under each id.
-const TRACES: &[u8] = b"l";
+pub(crate) const TRACES: &[u8] = b"l";
 /// The same for its totals before each change, by the revision that it had then.
 const TOTALS: &[u8] = b"S";
 
@@ -165,7 +165,7 @@ impl TakenOut {
 }
 
 /// Shows `read` each key and value that the register stores under `prefix`.
-async fn each_stored(
+pub(crate) async fn each_stored(
     reader: &Reader,
     prefix: &[u8],
     mut read: impl FnMut(&[u8], &[u8]),

@@ -123,26 +123,39 @@ impl MemberTotals {
             .ok_or(Error::RowsDoNotAddUp)
     }
 
-    /// A row for each member who had any amount, in the order of their numbers.
-    pub fn rows(&self) -> impl Iterator<Item = [Cell; 10]> {
+    /// Each line with its member's number, and the id of their last row.
+    fn lines(&self) -> impl Iterator<Item = (u64, &str, [Amount; 5])> {
         let older = self.of_first_release.iter().flat_map(|(&number, lines)| {
             lines.iter().enumerate().map(move |(line, (sums, _))| ((number, line), sums))
         });
         let newer = (0..).map(|number| (number, 0)).zip(self.by_number.iter().flatten());
         newer.chain(older).filter_map(|(key, sums)| {
-            let [paid, withheld, retained, dividends, of_dividends] =
-                sums.whole(self.carries.get(&key));
-            let amount = Some(paid + withheld + retained).filter(|it| it.0 > 0)?;
+            let money = sums.whole(self.carries.get(&key));
             let id = &self.ids[sums.id_start as usize..][..sums.id_len.into()];
-            let (lists, of_lists) = (amount.saturating_sub(dividends), withheld - of_dividends);
-            let money =
-                [amount, withheld, retained, paid, dividends, of_dividends, lists, of_lists];
-            Some(std::array::from_fn(|at| match at {
-                0 => Cell::of(Some(id)),
-                1 => Cell::of(Some(key.0)),
-                _ => Cell::sum(money[at - 2]),
-            }))
+            (money != [Amount::ZERO; 5]).then_some((key.0, id, money))
         })
+    }
+
+    /// The number of the member in each of the [`rows`](Self::rows), and the id under which they were last paid.
+    pub fn members(&self) -> impl Iterator<Item = (u64, &str)> {
+        self.lines().map(|(number, id, _)| (number, id))
+    }
+
+    /// A row for each member who had any amount, in the order of their numbers. `name` says what to call them.
+    pub fn rows(&self, name: impl Fn(u64, &str) -> String) -> impl Iterator<Item = [Cell; 10]> {
+        self.lines().map(
+            move |(number, id, [paid, withheld, retained, dividends, of_dividends])| {
+                let amount = paid + withheld + retained;
+                let (lists, of_lists) = (amount.saturating_sub(dividends), withheld - of_dividends);
+                let money =
+                    [amount, withheld, retained, paid, dividends, of_dividends, lists, of_lists];
+                std::array::from_fn(|at| match at {
+                    0 => Cell::of(Some(name(number, id))),
+                    1 => Cell::of(Some(number)),
+                    _ => Cell::sum(money[at - 2]),
+                })
+            },
+        )
     }
 }
 
@@ -162,7 +175,8 @@ mod tests {
             let member = Member { id: "m".into(), address: NOBODY, shares: 1 };
             totals.add(&booked, &Row::plain(number, member, amount)).unwrap();
         }
-        let paid = Vec::from_iter(totals.rows().map(|[_, _, _, _, _, paid, ..]| paid));
+        let paid =
+            Vec::from_iter(totals.rows(|_, id| id.into()).map(|[_, _, _, _, _, paid, ..]| paid));
         assert_eq!(paid, [1, 3, 2].map(|times| Cell::sum(Amount(times * amount.0))));
     }
 }

@@ -479,6 +479,9 @@ async fn report_dry_run(
     let bank = plan.order().kind.bank().unwrap_or_default();
     notes.add("bank_rows", bank.rows).add_money("by_bank", bank.total, decimals);
     describe(record, &comparison, &mut notes);
+    if let Some(warning) = super::slips::warning(books, plan.order()).await? {
+        notes.add("warning", warning);
+    }
     let obstacle =
         pay::shortfall(books, &Ahead::read(&books.reader).await?, plan.order()).map(|it| it.1);
     notes.json.insert("obstacles".into(), Vec::from_iter(obstacle.clone()).into());

@@ -425,7 +425,7 @@ pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<
         return desk.pay(&order, approval(&desk.books, &order, Asked::Anew(&title)).await?).await;
     }
     // This comes first, since an earlier payment may have left too little for a trial of this one.
-    let name = async |_: &_| slips::name_withdrawal(&desk.books, kind, to, amount).await;
+    let name = async |_: &_| slips::name_withdrawal(&desk.books, to, amount).await;
     let unnamed = desk.session.unnamed(words, None, name).await?;
     let order = Order { id: unnamed.name.clone(), kind, amount };
     desk.pay_unnamed(unnamed, &order, approval(&desk.books, &order, Asked::Anew(&title)).await?)

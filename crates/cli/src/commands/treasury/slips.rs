@@ -3,7 +3,8 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::bail;
-use marrowgate_treasury::{Ahead, List, Order, PaymentKind, check_new_name, may_respell};
+use marrowgate_client::api::Level;
+use marrowgate_treasury::{Ahead, List, Order, PaymentKind, Reader, check_new_name, may_respell};
 use marrowgate_types::{Address, Amount, Hash, encode};
 
 use super::books::Books;
@@ -26,12 +27,22 @@ pub(super) async fn warning(
         _ => None,
     };
     let Some(own) = figures(order) else { return Ok(None) };
-    let mut paid = reader.dividends().await?.into_iter().map(|payment| payment.order);
-    Ok(paid.rfind(|it| it.id != order.id && figures(it) == Some(own)).map(
-        |Order { id, .. }| {
-            format!("the list {id:?} has the same count and totals, and was paid. This pays AGAIN")
+    // Read first, so that a payout which ends meanwhile is not missed.
+    let ahead = Ahead::read(reader).await?.payments;
+    let latest = Reader::new(&reader.client().at(Level::Confirmed), reader.treasury());
+    let paid = latest.dividends().await?.into_iter().map(|payment| (payment.order, "was paid"));
+    let mut all = ahead.into_iter().map(|(order, _)| (order, "is being paid")).chain(paid);
+    Ok(all.rfind(|(it, _)| it.id != order.id && figures(it) == Some(own)).map(
+        |(Order { id, .. }, state)| {
+            format!("the list {id:?} has the same count and totals, and {state}. This pays AGAIN")
         },
     ))
+}
+
+/// Whether `order` pays this `amount` to the same people as `kind` does, from whichever pot.
+fn pays_alike(order: &Order, kind: PaymentKind, amount: Amount) -> bool {
+    let has_same_recipient = kind.recipient().is_some_and(|to| order.kind.recipient() == Some(to));
+    order.amount == amount && (order.kind == kind || has_same_recipient)
 }
 
 /// Stops if `order` repeats a payment of an earlier release, whose name its sender has had to spell anew.
@@ -45,8 +56,7 @@ pub(super) async fn refuse_respelt(
     // Read first, so that a payout which ends meanwhile is not missed.
     let under_way = Ahead::read(reader).await?.payments.into_iter().map(|(order, _)| order);
     let paid = reader.payments().await?.into_iter().map(|it| it.payment.order);
-    let alike =
-        paid.chain(under_way).filter(|it| (it.kind, it.amount) == (order.kind, order.amount));
+    let alike = paid.chain(under_way).filter(|it| pays_alike(it, order.kind, order.amount));
     let names = Vec::from_iter(alike.map(|it| it.id));
     match names.iter().find(|old| may_respell(old, &order.id)) {
         Some(old) if !names.contains(&order.id) => bail!(
@@ -61,14 +71,13 @@ pub(super) async fn refuse_respelt(
 /// show that its sender does not mean that one, whoever made it, under whatever name, on whichever machine.
 ///
 /// The name follows from the terms and from what has been paid, so officers who run one command at the same
-/// moment approve one proposal.
+/// moment approve one proposal. It leaves out the pot, so if they differ in that, the fund pays only one.
 pub(super) async fn name_withdrawal(
     Books { reader, .. }: &Books,
-    kind: PaymentKind,
     to: Address,
     amount: Amount,
 ) -> anyhow::Result<String> {
-    let is_alike = |it: &Order| (it.kind, it.amount) == (kind, amount);
+    let is_alike = |it: &Order| pays_alike(it, PaymentKind::Withdrawal { to }, amount);
     // Read first, so that a withdrawal which is paid meanwhile is not missed.
     let ahead = Ahead::read(reader).await?;
     let paid = reader.payments().await?.into_iter().map(|it| it.payment);
@@ -85,8 +94,7 @@ pub(super) async fn name_withdrawal(
              name as --id. If you mean another, give --id and a new name"
         );
     }
-    let pot = kind.source().map_or(Vec::new(), |it| encode(&it));
-    let terms = Hash::of(&[encode(&(to, amount, paid.len() as u64)), pot].concat());
+    let terms = Hash::of(&encode(&(to, amount, paid.len() as u64)));
     Ok(format!("{MADE_UP}{:.24}", terms.to_string()))
 }
 

@@ -3,6 +3,7 @@
 use anyhow::{bail, ensure};
 use marrowgate_client::api::{Change, ErrorCode, INDEX_LAGS, Level};
 use marrowgate_treasury::books::{self, Booked, Period};
+use marrowgate_treasury::present_ids::PresentIds;
 use marrowgate_treasury::totals::{self, MemberTotals};
 use marrowgate_treasury::{Ahead, Error, Order, Reader, Row, bank, paid_to};
 use marrowgate_types::{Address, Amount, Timestamp};
@@ -135,10 +136,11 @@ pub(super) async fn totals(args: Args, global: &Global) -> anyhow::Result<()> {
         totals.check(booked)?;
     }
     drop(progress);
+    let ids = PresentIds::read(reader, totals.members()).await?;
     let (mut table, mut notes, mut members) =
         (Stream::new(&totals::HEADINGS, params.decimals, global), Notes::default(), 0u64);
     let printed = totals
-        .rows()
+        .rows(|number, id| ids.of(number, id))
         .inspect(|_| members += 1)
         .try_for_each(|row| table.add(&row.each_ref().map(Cell::from)));
     let names = Vec::from_iter(payments.iter().map(|it| &*it.payment.order.id));
