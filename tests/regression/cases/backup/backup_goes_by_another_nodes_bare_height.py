@@ -1,17 +1,17 @@
 """`backup --api NODE` exits 0 with a copy that lacks blocks which were final long before.
 
-The producers restart the chain from an older backup, and a payment becomes final. Step 5 of the runbook says to
-make a backup. The operator backs up a running follower that has not joined yet, and names a healthy producer with
---api, as the manual advises. The command compares the two heights, finds the follower far enough, and saves the
-discarded timeline. It exits 0, and `verify` accepts the copy. Its only hint is the sentence that a halted
-chain's backup gets too: "The node is stopped or not current".
+The producers restart the chain from an older backup, and a payment becomes final. Step 5 of the runbook says
+to make a backup. The operator backs up a running follower that has not joined yet, and names a healthy
+producer with --api, as the manual advises. The command compares the two heights, finds the follower far
+enough, and saves the discarded timeline. It exits 0, and `verify` accepts the copy. Its only hint is the
+sentence that a halted chain's backup gets too: "The node is stopped or not current".
 
 With --stale there is no restart. The follower has been cut off for a hundred blocks, and --api names that
 follower itself. Without --api the same command fails, as F198's fix means it to.
 
-The promise is D5: `backup` of a running node saves every block that was final when it began, or fails. The cause
-is `standing` in cli/src/commands/backup.rs. It takes the named node's `final.height` as due, and looks at
-neither its hash, its timeline nor its age. With --control the follower has joined, or is not cut off.
+The promise is D5: `backup` of a running node saves every block that was final when it began, or fails. The
+cause is `standing` in cli/src/commands/backup.rs. It takes the named node's `final.height` as due, and looks
+at neither its hash, its timeline nor its age. With --control the follower has joined, or is not cut off.
 """
 
 import json

@@ -1,9 +1,9 @@
 """`backup` of a follower that has just lost its link exits 0 and says "current", but lacks a final payment.
 
-The chain has the default 2 s blocks. A follower, which docs/tasks/backups.md recommends for backups, loses its
-link. A payment becomes final, and the operator then backs the follower up, as one does after a payout. The
-command succeeds with no warning, its JSON has `"current": true`, and `backup verify` accepts the copy. Every
-disk is lost, and the chain that is restored from that backup lacks the payment.
+The chain has the default 2 s blocks. A follower, which docs/tasks/backups.md recommends for backups, loses
+its link. A payment becomes final, and the operator then backs the follower up, as one does after a payout.
+The command succeeds with no warning, its JSON has `"current": true`, and `backup verify` accepts the copy.
+Every disk is lost, and the chain that is restored from that backup lacks the payment.
 
 The promise is D5: `backup` of a running node saves every block that was final when it began, or fails
 (docs/reference/backups.md). The cause is `standing` in cli/src/commands/backup.rs. Without --api it takes

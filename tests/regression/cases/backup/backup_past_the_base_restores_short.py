@@ -1,13 +1,15 @@
-"""A sound continuous backup that runs past a restart's base restores up to 1,024 blocks short, or nothing at all.
+"""A sound continuous backup that runs past a restart's base restores up to 1,024 blocks short, or nothing at
+all.
 
-Two sites keep a continuous backup each, as docs/tasks/backups.md advises. All disks are lost while site B is out
-of reach, so the chain is restarted from A's backup. B's has a few blocks more, which the restart declares lost.
-Before a new backup exists, the disks are lost again, and A's backup too. The homes have their file `timeline`,
-as the manual demands. `backup verify` accepts B's backup. `restore`, without --partial, says that it "counts
-only up to block" BASE, but stops at the backup's saved state, and exits 0. The blocks from there to the base
-"were final and could not be restored. Unless a peer has them, a restart of the chain gives them up". So the
-operator gives up payments that were final before the base, and that the backup holds with their certificates.
-With --far, B has also sent a state from after the base, and `restore` then takes no block at all from it.
+Two sites keep a continuous backup each, as docs/tasks/backups.md advises. All disks are lost while site B is
+out of reach, so the chain is restarted from A's backup. B's has a few blocks more, which the restart declares
+lost. Before a new backup exists, the disks are lost again, and A's backup too. The homes have their file
+`timeline`, as the manual demands. `backup verify` accepts B's backup. `restore`, without --partial, says that
+it "counts only up to block" BASE, but stops at the backup's saved state, and exits 0. The blocks from there
+to the base "were final and could not be restored. Unless a peer has them, a restart of the chain gives them
+up". So the operator gives up payments that were final before the base, and that the backup holds with their
+certificates. With --far, B has also sent a state from after the base, and `restore` then takes no block at
+all from it.
 
 The promises are D1, D7 and D17: a backup of an earlier timeline counts up to the base. The cause is
 `Source::end_at_fork` in archive/src/backup/source.rs, which seeks a proof by `BlockLog::final_certificate`.

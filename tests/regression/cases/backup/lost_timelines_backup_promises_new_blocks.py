@@ -1,18 +1,19 @@
-"""After a restart, `marrowgate_backup_height` promises blocks that the backup cannot restore, and `verify` agrees.
+"""After a restart, `marrowgate_backup_height` promises blocks that the backup cannot restore, and `verify`
+agrees.
 
-Every disk is lost, and the chain is restarted from last night's single backup. The follower's continuous backup
-reached further. The follower gets its old settings and joins. The runbook says to give it a new place "if its
-continuous backup has such blocks", but nothing tells its operator that it has: `join` says so only if the lost
-blocks are in `data`. The node starts, and its metric gives the lost timeline's last height, far above a new
-payment's. `backup verify` says "a sound backup. It holds every block up to" that height, and names no
-timeline. Those are both checks of docs/tasks/backups.md. Nothing of the new timeline is being saved, so a second
-loss takes the payment. This lasts until the chain reaches the old height, which takes as long as was lost.
-The log does warn that the place "has later blocks than this node", and `backup_lag_seconds` grows.
+Every disk is lost, and the chain is restarted from last night's single backup. The follower's continuous
+backup reached further. The follower gets its old settings and joins. The runbook says to give it a new place
+"if its continuous backup has such blocks", but nothing tells its operator that it has: `join` says so only if
+the lost blocks are in `data`. The node starts, and its metric gives the lost timeline's last height, far
+above a new payment's. `backup verify` says "a sound backup. It holds every block up to" that height, and
+names no timeline. Those are both checks of docs/tasks/backups.md. Nothing of the new timeline is being saved,
+so a second loss takes the payment. This lasts until the chain reaches the old height, which takes as long as
+was lost. The log does warn that the place "has later blocks than this node", and `backup_lag_seconds` grows.
 
 The promises are D2 and D3: the metric is "the last block that the backup can restore". The cause is in
-node/src/backup/continuous/sender.rs. `follow` calls `promise` before it knows `is_own_branch`, and finds another
-branch only by a parent's hash, although `Lineage::has_discarded` tells at once, as in `check_not_ahead`.
-With --control the follower is given a new place.
+node/src/backup/continuous/sender.rs. `follow` calls `promise` before it knows `is_own_branch`, and finds
+another branch only by a parent's hash, although `Lineage::has_discarded` tells at once, as in
+`check_not_ahead`. With --control the follower is given a new place.
 """
 
 import json
