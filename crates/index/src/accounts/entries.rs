@@ -56,15 +56,12 @@ impl<'a> Moves<'a> {
         // A contract that accepts tokens has an entry for them.
         let in_tokens = tokens.iter().map(|it| it.token).sorted().dedup().map(move |token| {
             let all = || tokens.iter().filter(move |it| it.token == token);
-            let of_callees = all().filter(|it| it.payer != contract);
             Self {
                 token: Some(token),
                 contract,
                 value: attached.filter(|it| it.token == token).map_or(Amount::ZERO, |it| it.amount),
                 credits: all().find(|it| it.payer == contract).map_or(&[], |it| &it.credits),
-                payments: of_callees
-                    .map(|it| Payments { payer: it.payer, credits: it.credits.clone(), memo: None })
-                    .collect(),
+                payments: all().flat_map(|it| it.by_call.clone()).collect(),
                 issued: all().find(|it| it.payer == token).map(|it| (token, it.minted, it.burned)),
             }
         });

@@ -323,7 +323,8 @@ impl Block {
             let tokens = effects.purses.iter().map(|purse| {
                 let &Purse { token, owner: payer, minted, burned, layer, .. } = purse;
                 let credits = self.list_credits(Some(token), &purse.credits, layer)?;
-                Ok(TokenPayments { token, payer, credits, minted, burned })
+                let by_call = purse.by_call.clone();
+                Ok(TokenPayments { token, payer, credits, by_call, minted, burned })
             });
             let tokens = tokens.collect::<Result<_>>()?;
             watcher(Landing {

@@ -60,6 +60,8 @@ pub struct TokenPayments {
     pub payer: Address,
     /// What it paid or minted to each account, in the order of their addresses.
     pub credits: Vec<(Address, Amount)>,
+    /// If it was a callee, the same for each call of it, with that call's memo.
+    pub by_call: Vec<Payments>,
     /// How much of that it minted.
     pub minted: Amount,
     /// What it burned.

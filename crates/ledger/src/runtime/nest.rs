@@ -392,6 +392,8 @@ impl<'a> Nest<'a> {
         for own in self.staged.payments[first..].iter_mut().filter(|it| it.payer == contract) {
             own.memo = memo.map(str::to_owned);
         }
+        let purses = callee.effects.purses.iter_mut().filter(|it| it.owner == contract);
+        purses.for_each(|it| it.end_call(memo));
         let storage = self.world.contract(contract)?.storage.store().tree();
         callee.stores.land(self.staged.storages.entry(contract).or_insert(storage))?;
         for event in callee.effects.events {

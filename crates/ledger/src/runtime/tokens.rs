@@ -4,6 +4,8 @@
 //! each token, until it lands. Contracts that call each other hand their purses on. What one is paid meanwhile
 //! is not in its purse, so the order in which purses land does not matter.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Address, Amount, Tokens, encode};
@@ -11,6 +13,7 @@ use marrowgate_vm::Guest;
 
 use crate::runtime::answer::Answer;
 use crate::runtime::host::{Host, read_amount};
+use crate::runtime::nest::Payments;
 use crate::world::layers::Credits;
 use crate::world::table::decode;
 use crate::world::tokens::holders::{Holders, Passed, Reading};
@@ -39,9 +42,28 @@ pub(crate) struct Purse {
     /// The credits that are not in `layer` yet.
     pub(crate) credits: Credits,
     pub(crate) layer: Option<u64>,
+    /// A callee's credits again, by the call that made them. A callee is never frozen.
+    #[borsh(skip)]
+    pub(crate) by_call: Vec<Payments>,
 }
 
 impl Purse {
+    /// Notes the credits of the callee that owns it, whose call has just ended.
+    pub(super) fn end_call(&mut self, memo: Option<&str>) {
+        let mut new = BTreeMap::from_iter(self.credits.merged().iter().copied());
+        for &(to, amount) in self.by_call.iter().flat_map(|it| &it.credits) {
+            new.entry(to).and_modify(|it| *it -= amount);
+        }
+        let credits = Vec::from_iter(new.into_iter().filter(|it| it.1 > Amount::ZERO));
+        if !credits.is_empty() {
+            self.by_call.push(Payments {
+                payer: self.owner,
+                credits,
+                memo: memo.map(str::to_owned),
+            });
+        }
+    }
+
     fn spend(&mut self, amount: Amount) -> std::result::Result<(), Cause> {
         let (token, available) = (self.token, self.left);
         let left = available.checked_sub(amount);
@@ -130,8 +152,9 @@ impl Host {
         self.rulebook.limits.check(Limit::Purses, purses.len() + 1)?;
         let left = self.read_balance(token, owner, guest)?;
         let supply = self.pinned().holders(token)?.supply;
-        let (spent, minted, burned, credits, layer) = Default::default();
-        let purse = Purse { token, owner, left, spent, minted, supply, burned, credits, layer };
+        let (spent, minted, burned, credits, layer, by_call) = Default::default();
+        let purse =
+            Purse { token, owner, left, spent, minted, supply, burned, credits, layer, by_call };
         Ok(self.effects.purses.push_mut(purse))
     }
 

@@ -108,7 +108,7 @@ impl Layers {
         is_fresh: bool,
     ) -> Result<u64> {
         let number = layer.unwrap_or(self.header.next_number);
-        self.note(number, layer.is_none(), credits.merged())?;
+        self.note(number, layer.is_none(), credits.merged());
         self.header.next_number = self.header.next_number.max(number + 1);
         let before = self.credits.len()?;
         for slice in credits.merged().chunks(SLICE_CREDITS) {
@@ -145,6 +145,7 @@ impl Layers {
 
     /// Publishes or drops a staged layer.
     pub(crate) fn end(&mut self, number: u64, stage: Stage) -> Result<()> {
+        self.take_notes(number);
         if stage == Stage::Published {
             // Accounts that were taken may have credits again.
             self.commit()?;

@@ -284,7 +284,12 @@ impl World {
     /// The balances in a token, or else in coins.
     pub(crate) fn accounts_in(&mut self, token: Option<Address>) -> Result<&mut Accounts> {
         Ok(match token {
-            Some(token) => &mut self.tokens.get(token)?.accounts,
+            Some(address) => {
+                let accounts = &mut self.tokens.get(address)?.accounts;
+                accounts.layers.payees =
+                    self.accounts.layers.payees.as_ref().map(|it| it.of(token));
+                accounts
+            }
             None => &mut self.accounts,
         })
     }

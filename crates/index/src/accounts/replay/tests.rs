@@ -263,8 +263,14 @@ fn a_payout_in_a_token_shows_in_that_history_alone() {
         let (mut rig, call, contract) = (Rig::new(0), TxId([1; 32]), account(u32::MAX));
         let credits = (1..=count).map(|rank| (account(rank), Amount(2))).sorted().collect();
         let (minted, burned) = (Amount(u128::from(2 * count) - 1), Amount(4));
-        let tokens =
-            vec![TokenPayments { token: contract, payer: contract, credits, minted, burned }];
+        let tokens = vec![TokenPayments {
+            token: contract,
+            payer: contract,
+            credits,
+            by_call: Vec::new(),
+            minted,
+            burned,
+        }];
         let attached = Some(Tokens { token: contract, amount: Amount(5) });
         let (credits, (value, payments, more_events)) =
             (vec![(account(9), Amount(3))], Default::default());

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use marrowgate_types::{Address, Amount};
 
-use super::{Credits, Layers, NO_LAYER, Stage, parse_key};
+use super::{Credits, Layers, NO_LAYER, parse_key};
 use crate::Result;
 use crate::world::table::{decode, numbered};
 
@@ -18,51 +18,59 @@ const MOST_OF_A_LAYER: usize = 1 << 16;
 /// Past this many in all, which is 32 MiB, the longest list is forgotten.
 const MOST: usize = 1 << 20;
 
-/// By the layer's number. Clones share them.
+/// By the layer's token, or none for coins, and its number.
+type Known = BTreeMap<(Option<Address>, u64), Vec<Address>>;
+
+/// Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct Payees(Arc<Mutex<BTreeMap<u64, Vec<Address>>>>);
+pub(crate) struct Payees {
+    known: Arc<Mutex<Known>>,
+    token: Option<Address>,
+}
 
 impl Payees {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Vec<Address>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Those of the layers in a token, or else in coins.
+    pub(crate) fn of(&self, token: Option<Address>) -> Self {
+        Self { known: self.known.clone(), token }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Layers {
     /// Notes the payees of `credits` that are about to be staged in a layer.
-    pub(super) fn note(
-        &mut self,
-        number: u64,
-        is_new: bool,
-        credits: &[(Address, Amount)],
-    ) -> Result<()> {
-        let Some(mut known) = self.payees.as_ref().map(Payees::lock) else { return Ok(()) };
+    pub(super) fn note(&self, number: u64, is_new: bool, credits: &[(Address, Amount)]) {
+        let Some(notes) = &self.payees else { return };
+        let (mut known, layer) = (notes.lock(), (notes.token, number));
         if is_new {
-            for old in Vec::from_iter(known.keys().copied()) {
-                if self.rows.get(old.to_be_bytes())?.is_none_or(|it| it.stage != Stage::Staged) {
-                    known.remove(&old);
-                }
-            }
-            known.insert(number, Vec::new());
+            known.insert(layer, Vec::new());
         }
         if let Some(mut payees) =
-            known.remove(&number).filter(|it| it.len() + credits.len() <= MOST_OF_A_LAYER)
+            known.remove(&layer).filter(|it| it.len() + credits.len() <= MOST_OF_A_LAYER)
         {
             payees.extend(credits.iter().map(|&(to, _)| to));
-            known.insert(number, payees);
+            known.insert(layer, payees);
         }
         while known.values().map(Vec::len).sum::<usize>() > MOST
             && let Some((&longest, _)) = known.iter().max_by_key(|(_, it)| it.len())
         {
             known.remove(&longest);
         }
-        Ok(())
+    }
+
+    /// Forgets the payees of a layer, and gives those that were noted.
+    pub(super) fn take_notes(&self, number: u64) -> Vec<Address> {
+        self.payees
+            .as_ref()
+            .and_then(|it| it.lock().remove(&(it.token, number)))
+            .unwrap_or_default()
     }
 
     /// Adds the credits of a staged layer to `credits`.
     pub(crate) fn list(&mut self, number: u64, credits: &mut Credits) -> Result<()> {
-        let mut payees =
-            self.payees.as_ref().and_then(|it| it.lock().remove(&number)).unwrap_or_default();
+        let mut payees = self.take_notes(number);
         payees.sort_unstable();
         payees.dedup();
         let keys = Vec::from_iter(payees.iter().map(|&to| numbered(to, number)));
