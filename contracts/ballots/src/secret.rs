@@ -25,7 +25,7 @@ const CAST: Map<(u32, Address), Cast> = Map::new(b'&');
 /// The same for the votes that another key's has displaced.
 #[collection]
 const SET_ASIDE: Map<((u32, Address), Depth), Cast> = Map::new(b'<');
-/// The rows for which another key has voted than the one in the roll.
+/// The rows for which another key has voted than the one in the roll, or an account whose key the board may have.
 #[collection]
 pub(crate) const REPLACED: Map<(u32, Address), ()> = Map::new(b',');
 #[collection]
@@ -85,6 +85,9 @@ pub(crate) fn keep(
     require!(vote_check(&terms, &vote), "this is no valid vote of this member in this ballot");
     let (tracker, held_height) = (hash(&vote), origin().held_height);
     vote.truncate(size_of::<[Word; 2]>() * usize::from(choices));
+    // With the identity as a first point, the proofs hold for any member's row.
+    let is_sealed = vote.as_chunks::<64>().0.iter().all(|it| it[..32] != [0; 32]);
+    require!(is_sealed, "this vote is sealed with no randomness");
     CAST.insert(
         &(ballot.1, row.0),
         &(CastVote { tracker, shares: row.1.shares, held_height }, vote),

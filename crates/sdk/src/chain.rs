@@ -160,6 +160,12 @@ pub fn last_loss() -> Option<Loss> {
     })
 }
 
+/// Whether the caller is a member's account for which its board had ever approved a key when the call began.
+/// The board may then hold that account's key. It needs rules 7.
+pub fn caller_was_rekeyed() -> bool {
+    host::caller_was_rekeyed()
+}
+
 /// A stretch of time in which the chain made no block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Halt {

@@ -33,6 +33,7 @@ mod raw {
         fn landed_at(sender: *const u8, nonce: *const u64, out: *mut [u64; 2]) -> i32;
         fn give_way(store: u32);
         fn last_loss(out: *mut [u8; 40]) -> i32;
+        fn caller_was_rekeyed() -> u32;
         fn event(name: *const u8, name_len: usize, data: *const u8, data_len: usize);
         fn storage_get(store: u32, key: *const u8, key_len: usize, out: *mut u8, cap: usize) -> i32;
         fn storage_set(key: *const u8, key_len: usize, value: *const u8, value_len: usize);
@@ -85,6 +86,10 @@ pub(crate) fn origin() -> [u64; 4] {
 
 pub(crate) fn is_contract(address: &[u8; 32]) -> bool {
     unsafe { raw::is_contract(address.as_ptr()) != 0 }
+}
+
+pub(crate) fn caller_was_rekeyed() -> bool {
+    unsafe { raw::caller_was_rekeyed() != 0 }
 }
 
 pub(crate) fn halt_at(time_ms: u64) -> Option<[u64; 2]> {

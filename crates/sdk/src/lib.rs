@@ -58,8 +58,8 @@ pub use borsh;
 pub use call::{Context, Event, OrFail, context, debug_with, emit, fail, fail_with, transfer};
 pub use callee::Callee;
 pub use chain::{
-    Cancelled, Halt, Landing, Loss, Origin, board_section, cancelled, cancelled_ms, halt_at,
-    is_contract, landed_at, last_loss, moved_deadline, origin,
+    Cancelled, Halt, Landing, Loss, Origin, board_section, caller_was_rekeyed, cancelled,
+    cancelled_ms, halt_at, is_contract, landed_at, last_loss, moved_deadline, origin,
 };
 pub use marrowgate_sdk_macros::{collection, contract, data};
 #[cfg(not(target_arch = "wasm32"))]

@@ -185,7 +185,8 @@ pub struct SealedTally {
     pub totals: Vec<u64>,
     /// How many votes it has left out, because the board had corrected their keys.
     pub struck: u64,
-    /// How many of its votes are of members who voted with a key that they got after the record date.
+    /// How many of its votes are of members who voted with a key that they got after the record date, or from
+    /// an account for which the board has approved a key.
     pub replaced: u64,
 }
 

@@ -85,7 +85,10 @@ impl Reader {
             let reads = client.contract(fund).await?.reads;
             let ballots: Option<Address> = view(client, fund, "ballots", &()).await?;
             match (&reads[..], ballots) {
-                (&[register], Some(ballots)) => Ok(Treasury { fund, register, ballots }),
+                // Ballots that read another register would let others vote than the members.
+                (&[register], Some(ballots)) if client.contract(ballots).await?.reads == reads => {
+                    Ok(Treasury { fund, register, ballots })
+                }
                 _ => Err(Error::NotATreasury(fund)),
             }
         };

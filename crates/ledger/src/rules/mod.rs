@@ -174,8 +174,8 @@ const SIXTH: Rulebook = Rulebook {
 const SEVENTH: Rulebook = Rulebook {
     rules: Rules::SEVENTH,
     calls: calls::SEVENTH,
-    // Up to `last_loss`.
-    imports: 38,
+    // Up to `caller_was_rekeyed`.
+    imports: 39,
     dates_landings: true,
     records_losses: true,
     ..SIXTH

@@ -16,7 +16,7 @@ use crate::rules::memory::MIB;
 use crate::runtime::effort::Effort;
 use crate::runtime::events::MoreEvents;
 use crate::runtime::host::{
-    Context, Effects, Host, Origin, Outlook, Role, needs_nest, uses_tokens,
+    Context, Effects, Host, Origin, Outlook, Role, imports_any, needs_nest, uses_tokens,
 };
 use crate::runtime::nest::Exchange;
 use crate::runtime::stores::Stores;
@@ -47,6 +47,8 @@ const OUTLOOK: &[u8] = b"outlook";
 const MORE_EVENTS: &[u8] = b"more events";
 /// Only a call that has pinned the tokens has one.
 const TOKENS: &[u8] = b"tokens";
+/// Only a call that has pinned that its caller was rekeyed has one, which is empty.
+const REKEYED: &[u8] = b"rekeyed";
 /// Only an upgrade has one.
 const UPGRADE: &[u8] = b"upgrade";
 
@@ -160,6 +162,10 @@ impl Execution {
         if request.tokens.is_some() || uses_tokens(&module) {
             host.tokens = Some(Pinned::new(world.tokens.commit()?.clone(), request.tokens));
         }
+        if caller.as_member().is_some() && imports_any(&module, |it| it == "caller_was_rekeyed") {
+            let ring = world.keyrings.get(caller.0)?;
+            host.caller_was_rekeyed = ring.is_some_and(|it| it.is_replaced_since(Timestamp::ZERO));
+        }
         let machine = with_memory(Machine::start(&module, method, &[]), request.max_memory_mib);
         Ok(Ok(Self { machine, pages, code_hash, upgrade, host }))
     }
@@ -201,6 +207,7 @@ impl Execution {
         };
         let mut host =
             Host::new(rulebook, (context, outlook, input), stores, more_events, first_run);
+        host.caller_was_rekeyed = frozen.get(REKEYED)?.is_some();
         (host.effects, host.tokens) = thaw_effects(frozen)?;
         Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, upgrade, host })
     }
@@ -222,6 +229,7 @@ impl Execution {
             (MACHINE, Some(machine)),
             (MORE_EVENTS, host.more_events.freeze()?),
             (OUTLOOK, outlook),
+            (REKEYED, host.caller_was_rekeyed.then(Value::default)),
             (START, Some(encode(&(code_hash, &host.context, &host.input)).into())),
             (STORES, Some(host.stores.freeze()?)),
             (TOKENS, host.tokens.map(|it| it.freeze(&mut host.effects.purses))),

@@ -130,6 +130,8 @@ pub(crate) struct Host {
     pub(crate) first_run: Units,
     /// What it has paid for other contracts since its effort was last counted. They count their own.
     pub(crate) fuel_of_callees: Fuel,
+    /// Whether a board has ever approved a key for its caller's account, if its module asks that.
+    pub(crate) caller_was_rekeyed: bool,
     /// The store in which it has last asked to give way. That counts only in a first run, so it is not frozen.
     pub(crate) gives_way_in: Option<u32>,
     pub(crate) exchange: Option<Exchange>,
@@ -203,6 +205,7 @@ imports! {
     landed_at(3) -> true,
     give_way(1) -> false,
     last_loss(1) -> true,
+    caller_was_rekeyed(0) -> true,
 }
 
 pub(crate) fn imports_any(module: &Module, is_sought: impl Fn(&str) -> bool) -> bool {
@@ -261,6 +264,7 @@ impl Host {
             may_call: false,
             first_run,
             fuel_of_callees: Fuel::ZERO,
+            caller_was_rekeyed: false,
             gives_way_in: None,
             exchange: None,
             staged: Staged::default(),
@@ -428,6 +432,12 @@ impl Host {
         guest.charge(self.prices().read.base)?;
         self.lookups.count_account();
         Ok(self.outlook().facts.is_contract(Address(guest.read_array(address)?))?.into())
+    }
+
+    fn caller_was_rekeyed(&mut self, []: [u32; 0], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(self.prices().read.base)?;
+        self.lookups.count_account();
+        Ok(self.caller_was_rekeyed.into())
     }
 
     fn halt_at(&mut self, [time, out]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {

@@ -13,6 +13,9 @@ use crate::{Reader, Treasury};
 /// The blocks that are fetched while an earlier one is searched.
 const BLOCKS_AHEAD: usize = 4;
 
+/// The input of `cast_secret`.
+type Cast = (String, Vec<u8>, Vec<u64>);
+
 /// The start of the record of a ballot whose tally is final.
 pub async fn fetch_head(reader: &Reader, id: &str) -> Result<(Head, Anchors), SecretError> {
     let reader = &Reader::new(&reader.client().at(Level::Final), reader.treasury());
@@ -52,9 +55,12 @@ pub async fn fetch_votes<E: From<SecretError>>(
 ) -> Result<(), E> {
     let cast = reader.cast_votes(id).await.map_err(SecretError::from)?;
     let heights = BTreeSet::from_iter(cast.iter().map(|(_, vote)| Height(vote.held_height)));
-    let mut wanted: HashMap<_, _> =
-        cast.into_iter().map(|(row, vote)| (Hash(vote.tracker), (row, vote.shares))).collect();
-    let (all, ballots) = (wanted.len(), reader.treasury().ballots);
+    let (all, mut found, ballots) = (cast.len(), 0, reader.treasury().ballots);
+    // Under rules 6 several rows can have the very same vote, if it was sealed with no randomness.
+    let mut wanted = HashMap::<_, Vec<_>>::new();
+    for (row, vote) in cast {
+        wanted.entry(Hash(vote.tracker)).or_default().push((row, vote.shares));
+    }
     let fetch = |height| {
         let client = reader.client().clone();
         tokio::spawn(async move { client.raw_block(height).await })
@@ -68,12 +74,17 @@ pub async fn fetch_votes<E: From<SecretError>>(
             .flat_map(|it| it.transactions())
             .filter_map(|it| it.body().action.call());
         let casts = calls.filter(|it| it.contract == ballots && it.method == "cast_secret");
-        let votes = Vec::from_iter(casts.filter_map(|call| {
-            let (_, bytes, _): (String, Vec<u8>, Vec<u64>) = borsh::from_slice(&call.input).ok()?;
-            let (row, shares) = wanted.remove(&Hash::of(&bytes))?;
-            Some(RecordedVote { row, shares, bytes })
-        }));
-        take(&votes, ((all - wanted.len()) as u64, all as u64))?;
+        let mut votes = Vec::new();
+        for (_, bytes, _) in casts.filter_map(|it| borsh::from_slice::<Cast>(&it.input).ok()) {
+            let rows = wanted.remove(&Hash::of(&bytes)).into_iter().flatten();
+            votes.extend(rows.map(|(row, shares)| RecordedVote {
+                row,
+                shares,
+                bytes: bytes.clone(),
+            }));
+        }
+        found += votes.len();
+        take(&votes, (found as u64, all as u64))?;
     }
-    if wanted.is_empty() { Ok(()) } else { Err(SecretError::MissingVotes(wanted.len()).into()) }
+    if found == all { Ok(()) } else { Err(SecretError::MissingVotes(all - found).into()) }
 }

@@ -6,6 +6,7 @@ mod record_file;
 mod timeline;
 mod trustee;
 mod trustee_file;
+mod turnout;
 
 use marrowgate_ballot::keygen::BadKeygen;
 pub use marrowgate_ballot::vote::MAX_CHOICES;
@@ -22,6 +23,7 @@ pub use self::record_file::{RecordReader, RecordWriter};
 pub use self::timeline::Origin;
 pub use self::trustee::{Trustee, check_code, totals_call};
 pub use self::trustee_file::TrusteeFile;
+pub use self::turnout::{Withheld, could_have_turned, withheld};
 use crate::calls::call;
 use crate::reader::view;
 use crate::{BallotRules, Count, Digest, Error, Reader, Treasury, Who, units};
@@ -80,6 +82,10 @@ pub enum SecretError {
          the board why. If you are satisfied, run this again with --affected-votes {affected_votes}"
     )]
     AffectedVotes { affected_votes: u64, left: u64 },
+    #[error(
+        "nothing was sent, and this ballot will have no result: {0}. The board can hold it again"
+    )]
+    Withheld(Withheld),
     #[error("the node lacks {0} of the votes that count: ask an archive node")]
     MissingVotes(usize),
     #[error("the trustees' shares give no totals: ask another node")]

@@ -5,7 +5,9 @@ use marrowgate_ballot::opening::Part as Share;
 use marrowgate_ballot::search;
 use marrowgate_types::{Address, Call, ChainId, Hash, SecretKey, encode};
 
-use super::{Meeting, Origin, Panel, Round, SealedTally, SecretError, TrusteeFile, Verified};
+use super::{
+    Meeting, Origin, Panel, Round, SealedTally, SecretError, TrusteeFile, Verified, withheld,
+};
 use crate::calls::call;
 use crate::{Digest, Part, Reader, Treasury, units};
 
@@ -114,7 +116,7 @@ impl Trustee {
         Ok(Some((round, call(self.treasury.ballots, "trustee_post", &input, units::PROPOSAL))))
     }
 
-    /// Their shares of a tally whose record they have checked. They give none of any other tally of that ballot, no new
+    /// Their shares of a tally whose record they have checked. They give none of one that is [`withheld`], none of any other tally of that ballot, no new
     /// ones once the key has [ended](Origin::has_ended), and none unless they know how many votes were [affected](SealedTally::affected_votes).
     pub fn shares_call(
         &mut self,
@@ -129,6 +131,9 @@ impl Trustee {
             != (self.treasury.ballots, &meeting.panel, commitments)
         {
             return Err(super::BadRecord::OtherBallot.into());
+        }
+        if let Some(why) = withheld(&head.opening.rules, head.opening.roll, sealed) {
+            return Err(SecretError::Withheld(why));
         }
         if let Some(affected_votes) =
             sealed.affected_votes().filter(|&it| Some(it) != known_affected)

@@ -169,17 +169,17 @@ fn a_result_needs_a_threshold_of_true_shares_and_the_true_totals() {
 
 #[test]
 fn a_trustee_never_decrypts_a_second_tally_of_a_ballot() {
-    let all = members(3, 8);
+    let all = members(4, 8);
     let mut it = Election::with_key(&all, 3, 2);
     it.open(2, BY_MEMBER, 1);
-    it.vote(all[0].address, &[0]);
+    all[..3].iter().for_each(|member| it.vote(member.address, &[0]));
     // The chain is rolled back, and one more member votes. The two results would tell how.
     let earlier = it.chain.clone();
     it.close_and_tally();
     let first = it.shares_call(0).unwrap();
     assert_eq!(it.shares_call(0).unwrap(), first);
     it.chain = earlier;
-    it.vote(all[1].address, &[1]);
+    it.vote(all[3].address, &[1]);
     it.close_and_tally();
     assert!(matches!(it.shares_call(0), Err(SecretError::AnsweredOtherwise(_))));
     assert!(it.shares_call(1).is_ok());
@@ -187,9 +187,9 @@ fn a_trustee_never_decrypts_a_second_tally_of_a_ballot() {
 
 #[test]
 fn a_trustee_must_know_if_the_board_has_struck_out_votes_or_had_half_cast_anew() {
-    let all = members(5, 8);
+    let all = members(7, 8);
     for (struck, replaced, must_know) in
-        [(0, 2, None), (0, 3, Some(3)), (1, 0, Some(1)), (2, 1, Some(3))]
+        [(0, 3, None), (0, 4, Some(4)), (1, 0, Some(1)), (2, 1, Some(3))]
     {
         let mut it = Election::with_key(&all, 2, 2);
         it.open(2, BY_MEMBER, 1);
@@ -278,11 +278,11 @@ fn a_treasury_that_was_made_under_rules_5_has_secret_ballots_after_the_move() {
     chain.vote(all[0].address, "open", 1);
     let mut it = Election::on(chain, 2, 2).made_key();
     it.open(2, BY_MEMBER, 1);
-    it.vote(all[1].address, &[1]);
+    all.iter().for_each(|member| it.vote(member.address, &[1]));
     it.close_and_tally();
     (0..2).for_each(|at| it.decrypt(at));
     it.chain.run::<()>(trustee(0), it.totals_call());
-    assert_eq!(it.result().unwrap().0.voters, [0, 1]);
+    assert_eq!(it.result().unwrap().0.voters, [0, 3]);
 }
 
 #[test]
@@ -292,4 +292,16 @@ fn after_a_loss_a_trustee_gives_only_the_shares_that_they_gave_before() {
     it.has_ended = true;
     assert_eq!(it.shares_call(0).unwrap(), before);
     (0..2).for_each(|_| assert!(matches!(it.shares_call(1), Err(SecretError::KeyEnded))));
+}
+
+#[test]
+fn a_vote_that_is_sealed_with_no_randomness_is_refused() {
+    let all = members(3, 8);
+    let mut it = Election::with_key(&all, 2, 2);
+    it.open(2, BallotRules { seats: 2, ..BY_MEMBER }, 1);
+    // For each choice the ciphertext (0, G), and then proofs that are all 0.
+    let vote = [[[0; 32], BASE].repeat(2), vec![[0; 32]; 7 * 2]].concat().concat();
+    let template = it.chain.treasury.cast_secret(ID, &it.seal(all[0].address, &[0]), &[]);
+    let input = encode(&(ID, vote, Vec::<u64>::new()));
+    it.chain.refuses(all[0].address, Call { input, ..template }, "no randomness");
 }

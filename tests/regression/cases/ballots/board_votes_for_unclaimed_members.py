@@ -1,6 +1,6 @@
 """F2834: the board turns a secret ballot with the votes of members who never claimed their accounts.
 
-Ada and Ben have accounts, and vote no. Three other members have never used their links. Before it proposes
+Three members have accounts, and vote no. Four others have never used their links. Before it proposes
 the ballot, the board gives their accounts keys of its own, and then it votes yes with those. No trustee is
 stopped, the result has no word of such keys, and "yes" wins. With --control the board leaves those accounts
 alone.
@@ -18,10 +18,10 @@ from harness.case import CONTROL, verdict
 from harness.coop import Coop
 from harness.net import ballot
 
-coop = Coop(5, block_time="100ms")
+coop = Coop(7, block_time="100ms")
 net, treasury = coop.net, coop.at
-voters = [(*coop.join(member), "no") for member in (1001, 1002)]
-for member in () if CONTROL else (1003, 1004, 1005):
+voters = [(*coop.join(member), "no") for member in (1001, 1002, 1003)]
+for member in () if CONTROL else (1004, 1005, 1006, 1007):
     key, address = coop.new_key(f"board-{member}.json")
     coop.do("replace-key", member, address)
     voters.append((key, coop.account(member), "yes"))

@@ -13,7 +13,7 @@ from harness.operators import Operators
 from harness.runbook import assemble, card, join
 
 net = Operators(1)
-voters = [net.user() for _ in range(3)]
+voters = [net.user() for _ in range(4)]
 trustees = voters[:2]
 treasury = net.treasury(sheet([(str(id), it[1], 1) for id, it in enumerate(voters)]))["treasury"]
 net.json("treasury", "trustees", "appoint", treasury, "--id", "agm", *(it[1] for it in trustees))
@@ -22,7 +22,7 @@ for key, _ in trustees * 3:
 copies = {it: it.read_bytes() for key, _ in trustees for it in key.parent.glob("*.trustee")}
 assert len(copies) == len(trustees)
 net.json(*ballot(treasury, "open", "mill", "Sell the mill?", "--secret", "agm", "--one-member-one-vote"))
-for (key, _), choice in zip(trustees, ("yes", "no"), strict=True):
+for (key, _), choice in zip(voters[:3], ("yes", "no", "yes"), strict=True):
     net.json(*ballot(treasury, "vote", "mill", choice), key=key)
 net.kill(0)
 files = snapshot(net, 0)
@@ -39,7 +39,7 @@ def result(id: str = "mill") -> str:
     return net.run(*ballot(treasury, "show", id)).stdout
 
 
-net.json(*ballot(treasury, "vote", "mill", "no"), key=voters[2][0])
+net.json(*ballot(treasury, "vote", "mill", "no"), key=voters[3][0])
 assert "no: 2 votes" in result()
 net.kill(0)
 roll_back(net, 0, files)
@@ -57,11 +57,12 @@ net.json("treasury", "trustees", "appoint", treasury, "--id", "new", *(it[1] for
 for key, _ in trustees * 3:
     net.json("trustee", "join", treasury, "--id", "new", key=key)
 net.json(*ballot(treasury, "open", "again", "Sell the mill?", "--secret", "new"))
-net.json(*ballot(treasury, "vote", "again", "yes"), key=voters[2][0])
+for key, _ in voters:
+    net.json(*ballot(treasury, "vote", "again", "yes"), key=key)
 net.stop(0)
 join(net, 0, assemble(net, [card(net, 0)])["hash"])
 net.start(0)
 assert net.whole(0)
 assert [it.get("declares_loss", False) for it in net.get("/v1/chain")["changes"]] == [True, False]
-assert "yes: 1 vote" in result("again")
+assert "yes: 4 votes" in result("again")
 verdict(is_exposed, "a second tally was decrypted", "the trustees refuse a second tally")

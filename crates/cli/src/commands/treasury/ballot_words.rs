@@ -2,7 +2,9 @@
 
 use anyhow::Context;
 use marrowgate_client::api::Level;
-use marrowgate_treasury::secret::{Opening, Panel, SealedTally, Secrecy, SecretBallot, Verified};
+use marrowgate_treasury::secret::{
+    Opening, Panel, SealedTally, Secrecy, SecretBallot, Verified, could_have_turned, withheld,
+};
 use marrowgate_treasury::{
     Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Count, Quorum, Reader, Tally,
 };
@@ -52,7 +54,7 @@ impl Secret {
             notes.json.insert("decrypted_by".into(), json!(Vec::from_iter(by)));
             notes.json.insert("trustees_needed".into(), panel.threshold.into());
             let replaced = format!(
-                "{} of the votes were cast with a key that the board gave after the record date",
+                "{} of the votes were cast with a key that the board gave, or from an account for which it has approved one",
                 sealed.replaced
             );
             notes.text.add_each("new keys", (sealed.replaced > 0).then_some(replaced));
@@ -99,11 +101,22 @@ impl Poll {
         Self { ballot, details, choices: record.choices().into(), closes_ms, is_over: true, secret }
     }
 
+    fn sealed(&self) -> Option<&SealedTally> {
+        self.secret.as_ref()?.tally.as_ref().map(|it| &it.1)
+    }
+
+    fn roll(&self) -> Count {
+        Count { members: self.ballot.members, shares: self.ballot.total_shares }
+    }
+
     /// How far it has come, in a few words.
     pub(super) fn stage(&self) -> String {
         match &self.details {
             BallotDetails { withdrawn: true, .. } => "withdrawn".into(),
             BallotDetails { result: Some(_), .. } => "tallied".into(),
+            _ if let Some(why) = self.sealed().and_then(|it| withheld(&self.details.rules, self.roll(), it)) => {
+                format!("ended with no result, and stays sealed: {why}")
+            }
             _ if let Some(Secret { tally: Some((panel, sealed)), .. }) = &self.secret => {
                 match usize::from(panel.threshold).saturating_sub(sealed.decrypted_by.len()) {
                     0 => "added up and decrypted: any trustee must run `trustee decrypt` again, to state the totals".into(),
@@ -155,6 +168,12 @@ impl Poll {
             Some((result, tally)) => {
                 self.add_tally(&tally, &mut notes);
                 self.add_result(result, &mut notes);
+                if let Some(sealed) = self.sealed() {
+                    let could = could_have_turned(&details.rules, self.roll(), sealed);
+                    let warning = "the votes with new keys may have decided this result";
+                    notes.text.add_each("warning", could.then_some(warning));
+                    notes.json.insert("replaced_could_decide".into(), could.into());
+                }
             }
             None => _ = notes.text.add_each("choice", choices),
         }

@@ -701,7 +701,7 @@ fn a_secret_ballot_runs_through_the_gateway_and_only_its_trustees_get_the_record
         support::json(dir, &words(key, &join));
     }
     door.board("ballot open", "--id hall Hall? --secret agm --by-shares");
-    for (id, choice) in [("ada", "no"), ("ben", "yes")] {
+    for (id, choice) in [("ada", "no"), ("ben", "yes"), ("cy", "yes")] {
         door.claim(id);
         door.as_member(id, &format!("treasury ballot vote TREASURY --id hall {choice}"));
     }
@@ -717,6 +717,7 @@ fn a_secret_ballot_runs_through_the_gateway_and_only_its_trustees_get_the_record
         assert!(!own[part].is_null() && own[part] == whole[part], "{part}: {own}");
     }
     door.as_member("ben", "treasury ballot vote TREASURY --id board Name2 Name7");
+    door.as_member("cy", "treasury ballot vote TREASURY --id board Name7");
     for ballot in ["--id hall", "--id board"] {
         door.board("ballot close", ballot);
         door.board("ballot tally", ballot);

@@ -6,7 +6,7 @@ use super::*;
 
 /// A meeting of three trustees, of whom two decrypt, and three members with keys.
 fn meeting(office: &Office) -> Address {
-    let mut all = members(30);
+    let mut all = members(12);
     for (member, key) in all.iter_mut().zip(["ann", "bob", "member"]) {
         member.address = office.address(key);
     }

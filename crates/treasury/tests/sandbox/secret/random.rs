@@ -1,6 +1,7 @@
 //! Random elections, against people who vote in the clear.
 
 use marrowgate_ledger::sandbox::Sandbox;
+use marrowgate_treasury::secret::SecretError;
 use marrowgate_treasury::{BallotRules, Change, Quorum, Tally};
 use marrowgate_types::{Address, Amount, Fuel};
 use rand::seq::SliceRandom;
@@ -73,7 +74,8 @@ fn tally(it: &mut Election, random: &mut ChaCha8Rng) {
     assert_eq!(it.chain.storage_root(ballots), cut.storage_root(ballots));
 }
 
-fn hold_election(seed: u64) {
+/// Says whether it had enough votes for a result.
+fn hold_election(seed: u64) -> bool {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let person = |at| {
         let shares =
@@ -111,6 +113,15 @@ fn hold_election(seed: u64) {
     campaign(&mut it, &mut people, choices.into(), random);
     tally(&mut it, random);
     it.known_affected = it.sealed().affected_votes();
+    if let Err(SecretError::Withheld(why)) = it.shares_call(0) {
+        let voters = people.iter().filter(|it| it.marks.is_some());
+        let is_first_key =
+            |it: &&Person| (0..40).any(|at| it.voted_with == Some(Sandbox::user(at)));
+        let own = voters.clone().filter(is_first_key).count();
+        let is_right = (voters.count() as u64) < least || own < (all.len() / 4).max(3);
+        assert!(is_right, "seed {seed}: {why}");
+        return false;
+    }
     for at in shuffled(0..trustees, random).into_iter().take(threshold) {
         assert_eq!(it.result(), None);
         it.decrypt(at);
@@ -142,10 +153,12 @@ fn hold_election(seed: u64) {
         assert_eq!(result.tied.contains(&at), has_chance && !is_sure, "seed {seed}");
     }
     assert_eq!(it.record().check().unwrap().outcome(), Some((tally, result)));
+    true
 }
 
 #[test]
 fn random_elections_give_the_result_of_the_same_votes_in_the_clear() {
     let count = std::env::var("SECRET_ELECTIONS").map_or(24, |it| it.parse().unwrap());
-    (0..count).for_each(hold_election);
+    let held = (0..4 * count as u64).filter(|&seed| hold_election(seed));
+    assert_eq!(held.take(count).count(), count);
 }
