@@ -18,6 +18,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [waiting](waiting.md) | Where do calls to a locked contract wait? |
 | [fair-shares](fair-shares.md) | How are waits bounded so that no stranger can lengthen them? |
 | [time-after-a-halt](time-after-a-halt.md) | What time does a waiting call see after the chain has halted? |
+| [the-halt](the-halt.md) | How does a chain that one call has halted go on, under rules that cannot change? |
 
 ## Fees, and the time that a block takes
 
@@ -93,6 +94,9 @@ An entry describes the project as it was when the entry was written. The [manual
 | [pots](pots.md) | How is withheld tax kept from other payments, and where did the fund find room? |
 | [treasury-model](treasury-model.md) | How are the treasury's features tested together? |
 | [treasury-trial](treasury-trial.md) | What went wrong when it was first used from the docs alone? |
+| [one-reconciler](one-reconciler.md) | Which of a bank's entries prove that a member was not paid? |
+| [the-hold](the-hold.md) | What keeps a treasury from paying again after the chain has lost blocks? |
+| [when-a-change-takes-effect](when-a-change-takes-effect.md) | When does a long change of the register count for payouts, refunds and ballots? |
 
 ## Members and the console
 
@@ -107,6 +111,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [keys-from-passkeys](keys-from-passkeys.md) | How does every member's key follow from their passkey? |
 | [large-imports-in-the-console](large-imports-in-the-console.md) | How can a browser check and load a large import? |
 | [elections-on-a-phone](elections-on-a-phone.md) | How do elections, cash-outs and QR codes fit a phone? |
+| [least-turnout](least-turnout.md) | How few votes are too few for trustees to decrypt? |
 
 ## Clients and the API
 
@@ -151,6 +156,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [timelines](timelines.md) | How does a chain go back without leaving two histories that look alike? |
 | [emergency-restart](emergency-restart.md) | How does a chain go on when a third of its producers are gone? |
 | [long-stalls](long-stalls.md) | What broke when finality stopped for a long time? |
+| [restarts-lose-only-what-they-declare](restarts-lose-only-what-they-declare.md) | Which steps of a restart may discard a block or a decided change? |
+| [vouched-blocks-are-recoverable](vouched-blocks-are-recoverable.md) | How does a producer recover the blocks that it has vouched for and not yet run? |
 
 ## The network
 

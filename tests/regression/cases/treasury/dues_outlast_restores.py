@@ -1,9 +1,10 @@
 """Seeded stories of a cooperative that pays by bank, told with the real commands.
 
 They have the people of `intentions_outlast_mishaps`, and a bank that reads the real files, returns payments
-and rejects files. It also answers second uploads, recalls, reverses and cancels, and its reports may have free text,
-unlisted codes, wrong counts or no ids. Between any two steps of a payout, details are edited, the register changes, and the chain
-is backed up or restored, which loses final blocks. Commands die. The model demands that:
+and rejects files. It also answers second uploads, recalls, reverses and cancels, and its reports may have
+free text, unlisted codes, wrong counts or no ids. Between any two steps of a payout, details are edited, the
+register changes, and the chain is backed up or restored, which loses final blocks. Commands die. The model
+demands that:
 
 - nobody ever has more than their due, in coins and at the bank, and in the end everybody has just that;
 - a file pays only what the board meant, and has the same bytes each time;
