@@ -24,6 +24,8 @@ pub(crate) struct Bill {
     pub(crate) sponsorship: Amount,
     /// Whether the fees are the sponsor's to pay, but more than that.
     pub(crate) exceeds_sponsorship: bool,
+    /// What each unit costs that a top-up adds to its call, which keeps the price that it has pinned.
+    pub(crate) pinned_price: Option<Amount>,
 }
 
 impl Bill {
@@ -44,7 +46,7 @@ impl Bill {
         let sponsorship =
             body.key.map_or(Ok(Amount::ZERO), |_| world.sponsorship(body.sender, now))?;
         // A call's refund goes to one account, so a top-up has the payer of its call.
-        let mut is_sponsored = None;
+        let (mut is_sponsored, mut pinned_price) = (None, None);
         let debits = |value, fees, is_sponsored: Option<bool>| {
             let is_covered = Amount::ZERO < fees && fees <= sponsorship;
             let payer = if is_sponsored.unwrap_or(is_covered) {
@@ -85,6 +87,8 @@ impl Bill {
                 match world.open_call(body.sender, nonce)? {
                     Some(call) => {
                         is_sponsored = Some(call.has(Flags::SPONSORED));
+                        pinned_price =
+                            (max_units > call.max_units).then(|| call.unit_price(genesis));
                         call.raised(genesis, max_units, tip).map(|(_, added)| added)
                     }
                     None => Some(Amount::ZERO),
@@ -109,6 +113,7 @@ impl Bill {
                         debits: debits(Amount::ZERO, Amount::ZERO, None),
                         sponsorship,
                         exceeds_sponsorship: false,
+                        pinned_price,
                     }));
                 }
                 Some(Amount::ZERO)
@@ -120,7 +125,7 @@ impl Bill {
         let exceeds_sponsorship = body.key.is_some()
             && is_sponsored != Some(false)
             && prepaid.and_then(|it| it.checked_add(fee)) > Some(sponsorship);
-        Ok(Some(Self { units, fee, debits, sponsorship, exceeds_sponsorship }))
+        Ok(Some(Self { units, fee, debits, sponsorship, exceeds_sponsorship, pinned_price }))
     }
 
     /// What the sponsor is to pay, if anything.
@@ -129,8 +134,10 @@ impl Bill {
     }
 }
 
-/// Why a transaction fails, if the chain's price is above the greatest that it has signed.
-pub(crate) fn over_max_price(body: &Body, unit_price: Amount) -> Option<Cause> {
+/// Why a transaction fails, if the chain's price or a [pinned](Bill::pinned_price) one is above the greatest that
+/// it has signed.
+pub(crate) fn over_max_price(body: &Body, price: Amount, pinned: Option<Amount>) -> Option<Cause> {
+    let unit_price = price.max(pinned.unwrap_or(price));
     let max_price = body.price_paid(unit_price);
     (max_price < unit_price).then_some(Cause::OverMaxPrice { unit_price, max_price })
 }

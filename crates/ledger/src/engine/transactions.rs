@@ -284,7 +284,8 @@ impl Block {
         if let Some(at) = body.expires.filter(|&at| self.world.time > at) {
             return Ok(Some(Cause::Expired { at }));
         }
-        if let Some(cause) = over_max_price(body, self.world.charter.params.unit_price) {
+        let pinned = bill.pinned_price.filter(|_| self.world.rulebook.calls.limits_top_ups);
+        if let Some(cause) = over_max_price(body, self.world.charter.params.unit_price, pinned) {
             return Ok(Some(cause));
         }
         if let Some(cause) = (self.procedures.orders.judge)(self, body)? {

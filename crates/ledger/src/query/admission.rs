@@ -212,7 +212,8 @@ impl Admission {
         if let Some(at) = body.expires.filter(|&at| now > at) {
             return Ok(Err(Refusal::Expired { at }));
         }
-        if let Some(cause) = over_max_price(body, self.state.params().unit_price) {
+        if let Some(cause) = over_max_price(body, self.state.params().unit_price, bill.pinned_price)
+        {
             return Ok(Err(Refusal::OverMaxPrice(cause)));
         }
         let has_basis = body.conditions.basis.and(body.expires).is_some();

@@ -50,6 +50,8 @@ pub(crate) struct CallRules {
     pub(crate) repays_lines: bool,
     /// Whether every second block gives its spare units by stake, whatever the tips.
     pub(crate) favours_stakes: bool,
+    /// Whether a top-up fails if it buys units at a pinned price above its `max_price`.
+    pub(crate) limits_top_ups: bool,
 }
 
 pub(super) const FIRST: CallRules = CallRules::all(false);
@@ -61,8 +63,13 @@ pub(super) const SIXTH: CallRules = CallRules {
     extends_all_long_work: true,
     ..FIFTH
 };
-pub(super) const SEVENTH: CallRules =
-    CallRules { views_refresh_funds: false, repays_lines: true, favours_stakes: true, ..SIXTH };
+pub(super) const SEVENTH: CallRules = CallRules {
+    views_refresh_funds: false,
+    repays_lines: true,
+    favours_stakes: true,
+    limits_top_ups: true,
+    ..SIXTH
+};
 
 impl CallRules {
     const fn all(holds: bool) -> Self {
@@ -83,6 +90,7 @@ impl CallRules {
             extends_all_long_work: false,
             repays_lines: false,
             favours_stakes: false,
+            limits_top_ups: false,
         }
     }
 }

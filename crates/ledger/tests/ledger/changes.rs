@@ -3,9 +3,9 @@
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
 use marrowgate_ledger::{Cause, Obstacle, READY_MS, Refusal, Status};
 use marrowgate_types::{
-    Action, Address, Amount, BadChange, Block, BlockHash, BlockRef, Certificate, Change,
-    ChangeStep, Handover, Hash, Params, Phase, Producer, ProducerId, Restart, Round, Rules,
-    SecretKey, Timeline, Transaction, TxId, Units, epoch_stamp,
+    Action, Address, Amount, BadChange, Block, BlockHash, BlockRef, Body, Certificate, Change,
+    ChangeStep, Conditions, Handover, Hash, Params, Phase, Producer, ProducerId, Restart, Round,
+    Rules, SecretKey, Signature, Timeline, Transaction, TxId, Units, epoch_stamp,
 };
 
 use crate::puppet::*;
@@ -205,6 +205,31 @@ fn calls_that_run_or_wait_end_at_the_price_that_they_began_with() {
     };
     let [running, waiting, later] = fees(None);
     assert_eq!(fees(Some(5)), [running, waiting, 5 * later]);
+}
+
+#[test]
+fn a_top_up_buys_no_units_above_its_greatest_price() {
+    let (pinned, max_price) = (Amount(100), Amount(1));
+    let mut start = four(Params { unit_price: pinned, ..Params::default() });
+    let contract = puppets(&mut start, 1, 0)[0];
+    let running = send(&mut start, alice(), script().idle(200_000).on(contract));
+    start.block();
+    decide(&mut start, &with(Params { unit_price: max_price, ..Params::default() }));
+    hand_over(&mut start);
+    let nonce = start.receipt(running).unwrap().nonce;
+    let prepaid = start.state().open_call(alice(), nonce).unwrap().unwrap().max_units;
+    let over = Cause::OverMaxPrice { unit_price: pinned, max_price };
+    for (added, limit, cause) in [(1, 1, Some(over)), (1, 100, None), (0, 1, None)] {
+        let mut chain = start.clone();
+        let top_up = Action::TopUp { nonce, max_units: prepaid + Units(added), tip: Amount(1) };
+        let conditions = Conditions { max_price: Some(limit), ..Conditions::NONE };
+        let body = Body { conditions, ..chain.transaction(alice(), top_up).body().clone() };
+        let sent = Transaction::new(body, Signature::ZERO).unwrap();
+        let refusal = chain.state().admit(&sent, chain.state().time()).unwrap().err();
+        assert_eq!(refusal, cause.clone().map(Refusal::OverMaxPrice));
+        let id = chain.submit(sent);
+        assert_eq!(chain.wait(id).failure().map(|it| it.cause.clone()), cause);
+    }
 }
 
 #[test]
