@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: A peer is on another timeline, so one of the two has yet to join a restart. The log says which.
 
+      - alert: MarrowgateOpenToAnyone
+        expr: marrowgate_admission_undecided == 1
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: Anyone who reaches this node can copy every account. Run `marrowgate peers admit`, or set peers.admit_anyone.
+
       - alert: MarrowgateBackupLag
         expr: marrowgate_backup_lag_seconds > 60
         for: 2m

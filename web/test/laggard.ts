@@ -22,7 +22,12 @@ export async function laggard(...options: string[]) {
   });
   await once(relay.listen(0, "127.0.0.1"), "listening");
   const seed = `127.0.0.1:${(relay.address() as AddressInfo).port}`;
-  const net = await Devnet.start(1, `--setting=peers.advertise=${seed}`, ...options);
+  const net = await Devnet.start(
+    1,
+    `--setting=peers.advertise=${seed}`,
+    "--setting=peers.admit_anyone=true",
+    ...options,
+  );
   producerPort = Number(new URL(net.api).port) + 1;
   const [home, listen] = [`--home=${join(net.dir, "follower")}`, `127.0.0.1:${await freePort()}`];
   const hash = `--hash=${genesisHash(await net.client.genesis())}`;

@@ -133,11 +133,17 @@ pub(super) fn write(dir: &Path, plan: &Plan, places: &[Place]) -> Result<()> {
     // Each file is synced, so thousands of homes are written side by side.
     let all = || (0..plan.nodes()).into_par_iter();
     let keys: Vec<_> = all().map(|index| Ok(home(dir, index).init()?)).collect::<Result<_>>()?;
-    for (producer, key) in genesis.producers.iter_mut().zip(keys) {
-        producer.key = key.address();
+    let keys = Vec::from_iter(keys.iter().map(|key| key.address()));
+    for (producer, &key) in genesis.producers.iter_mut().zip(&keys) {
+        producer.key = key;
+    }
+    let mut settings = plan.settings.clone();
+    if !settings.peers.admit_anyone {
+        // Producers too, so that one which loses its seat goes on as a follower.
+        settings.peers.admit.get_or_insert_default().extend(keys);
     }
     all().try_for_each(|index| {
-        let settings = placed(plan.settings.clone(), index, places, plan.producers);
+        let settings = placed(settings.clone(), index, places, plan.producers);
         home(dir, index).join(&genesis, &settings)
     })?;
     Ok(write_genesis(&dir.join(GENESIS_FILE), &genesis)?)

@@ -6,6 +6,7 @@
 //! Every operation is durable when it returns, except [`File::append`], which is durable only after
 //! [`File::sync`]. A crash may leave any part of the unsynced bytes, in any state.
 
+mod access;
 mod frame;
 mod fs;
 mod mem;
@@ -16,6 +17,7 @@ mod record;
 
 use std::{fmt::Debug, io, ops::Range, sync::Arc, time::Duration};
 
+pub use access::{close_folder, close_to_others};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;

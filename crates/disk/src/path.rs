@@ -58,9 +58,13 @@ pub fn create_folder(folder: &Path) -> io::Result<()> {
     folder.ancestors().take(missing + 1).try_for_each(sync_folder)
 }
 
-/// Sets a file's contents, so that a crash or a reader meets either the old ones or the new.
+/// Sets a file's contents, so that a crash or a reader meets either the old ones or the new. It keeps its
+/// owner and its mode.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    replace_file_with(path, |_| Ok(bytes))
+    replace_file_with(path, |new| {
+        if_found(fs::metadata(path))?.iter().for_each(|old| crate::access::inherit(new, old));
+        Ok(bytes)
+    })
 }
 
 pub(crate) fn replace_file_with<B: AsRef<[u8]>>(

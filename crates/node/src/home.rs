@@ -186,14 +186,15 @@ impl Home {
         if exists(&self.key_file())? {
             return Err(HomeError::Key(KeyFileError::Exists(self.key_file())).into());
         }
+        close_to_other_users(&self.0);
         trust::note_new_key(&*self.open_disk()?, key.address()).map_err(HomeError::from)?;
         prepare(key.address())?;
         marrowgate_keyfile::write(&self.key_file(), &key).map_err(HomeError::Key)?;
         Ok(key)
     }
 
-    /// Ties the home to a chain. A settings file that is already there is kept. The genesis is saved
-    /// last, so after a crash either all is done or it can be run again.
+    /// Ties the home to a chain. A settings file that is already there is kept, and admits only producers
+    /// unless it says otherwise. The genesis is saved last, so after a crash either all is done or it can be run again.
     pub fn join(&self, genesis: &Genesis, settings: &Settings) -> Result<(), HomeError> {
         let _lock = self.lock()?;
         let key = self.key()?.address();
@@ -203,6 +204,9 @@ impl Home {
         self.prepare_data()?;
         if !exists(&self.settings_file())? {
             self.save_settings(settings)?;
+        }
+        if self.settings()?.peers.is_undecided() {
+            self.save_admitted(&[])?;
         }
         let is_producer = Epochs::new(genesis).committee().id_of(key).is_some();
         trust::join(&*self.open_disk()?, genesis, is_producer.then_some(key))?;
@@ -234,9 +238,10 @@ impl Home {
         })
     }
 
-    /// Makes the key readable only by its owner. A node still runs if it cannot, since a key that a
+    /// Makes the key readable only by its owner, and closes the folder. A node still runs if it cannot, since a key that a
     /// supervisor mounts is not the node's to change.
-    pub(crate) fn guard_key(&self) {
+    pub(crate) fn guard(&self) {
+        close_to_other_users(&self.0);
         match marrowgate_keyfile::make_private(&self.key_file()) {
             Ok(false) => {}
             Ok(true) => tracing::warn!("other users had access to the key, and now have none"),
@@ -278,13 +283,17 @@ impl Home {
         save(&self.settings_file(), &settings.to_commented_toml())
     }
 
-    /// Sets `peers.admit`, and leaves the rest of the settings file as the operator has written it.
+    /// Has the node admit only `keys`, and leaves the rest of the settings file as the operator has written it.
     pub fn save_admitted(&self, keys: &[Address]) -> Result<(), HomeError> {
         let path = self.settings_file();
         let text = fs::read_to_string(&path).map_err(missing_or_at(&path))?;
         let mut settings: toml_edit::DocumentMut = text.parse().map_err(invalid(&path))?;
         let keys = toml_edit::Array::from_iter(keys.iter().map(Address::to_string));
-        settings.entry("peers").or_insert(toml_edit::table())["admit"] = toml_edit::value(keys);
+        let peers = settings.entry("peers").or_insert(toml_edit::table());
+        peers["admit"] = toml_edit::value(keys);
+        if peers.get("admit_anyone").is_some() {
+            peers["admit_anyone"] = toml_edit::value(false);
+        }
         save(&path, &settings.to_string())
     }
 
@@ -357,6 +366,14 @@ pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), HomeError> {
 /// Replaces a file, so that a crash leaves the old one or the new one.
 pub(crate) fn save(path: &Path, text: &str) -> Result<(), HomeError> {
     replace_file(path, text.as_bytes()).map_err(at(path))
+}
+
+/// Closes a folder that holds the chain's data. Some volumes have no modes, so a failure stops nothing.
+pub(crate) fn close_to_other_users(folder: &Path) {
+    if let Err(error) = marrowgate_disk::close_folder(folder) {
+        let folder = folder.display();
+        tracing::warn!(%error, "other users can read every account in {folder}: take that away");
+    }
 }
 
 fn exists(path: &Path) -> Result<bool, HomeError> {

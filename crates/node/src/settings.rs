@@ -39,15 +39,28 @@ pub struct PeerSettings {
     /// The nodes to dial first.
     pub seeds: Vec<Endpoint>,
     /// The only keys that it links to besides the producers'. That keeps the blocks, and so all that
-    /// members hold and do, from strangers. It is unset because only an operator can name the keys, and
-    /// should be set on every node of a cooperative's chain. See `journal/gateway.md`.
+    /// members hold and do, from strangers. A new home has an empty list. An upgraded one may have none.
     pub admit: Option<Vec<Address>>,
+    /// Whether it links to any node, whatever is listed.
+    pub admit_anyone: bool,
+}
+
+impl PeerSettings {
+    /// The only keys that it links to besides the producers', unless it links to anyone.
+    pub fn admitted(&self) -> Option<&[Address]> {
+        self.admit.as_deref().filter(|_| !self.admit_anyone)
+    }
+
+    /// Whether it links to anyone only because no operator has chosen. Releases before 0.7.0 left a home so.
+    pub(crate) fn is_undecided(&self) -> bool {
+        self.admit.is_none() && !self.admit_anyone
+    }
 }
 
 impl Default for PeerSettings {
     fn default() -> Self {
         let listen = (Ipv4Addr::UNSPECIFIED, DEFAULT_API_PORT + 1).into();
-        Self { listen, advertise: None, seeds: Vec::new(), admit: None }
+        Self { listen, advertise: None, seeds: Vec::new(), admit: None, admit_anyone: false }
     }
 }
 

@@ -78,6 +78,13 @@ class Net:
         sh(self.binary, "devnet", "--dir", self.dir, *terms, *options)
         for i in range(self.count):
             self.edit(i, '"0.0.0.0:', f'"{self.host(i)}:')
+            self.admit_anyone(i)
+
+    def admit_anyone(self, i: int) -> None:
+        """Cases add nodes while the others run, and `peers admit` would take a restart of each."""
+        file = self.home(i) / "settings.toml"
+        text = re.sub(r"(?m)^admit = .*$", "#admit = []", file.read_text())
+        file.write_text(text.replace("#admit_anyone = false", "admit_anyone = true"))
 
     def host(self, i: int) -> str:
         return "127.0.0.1"
@@ -130,6 +137,7 @@ class Net:
         options += [f"--seeds=127.0.0.1:{seed}"]
         self.json("init", "--home", self.home(i))
         self.json("genesis", "join", self.dir / "genesis.json", "--home", self.home(i), *options)
+        self.admit_anyone(i)
         self.start(i, *wrapper)
         return i
 

@@ -52,6 +52,7 @@ class Operators(Net):
 
     def join_home(self, i: int, settings: Sequence[str] = ()) -> None:
         self.json(*self.join_words(i, settings))
+        self.admit_anyone(i)
 
     def prometheus(self) -> Callable[[], list[str]]:
         """Starts Prometheus as the manual says, and gives a function that lists the firing alerts."""

@@ -26,6 +26,7 @@ def replace_genesis(net: "Net") -> None:
     terms = ["--hash", net.json("genesis", "show", file)["hash"], f"--seeds={address}"]
     terms += [f"--setting=api.listen=127.0.0.1:{net.port + 2 * founder}"]
     net.json("genesis", "join", file, "--home", net.home(founder), *terms)
+    net.admit_anyone(founder)
     settings = {it: it.read_text() for it in (net.home(i) / "settings.toml" for i in nodes)}
     for path, text in settings.items():
         path.write_text(re.sub(r"(?m)^#? ?seeds = \[[^]]*]", f'seeds = ["{address}"]', text))

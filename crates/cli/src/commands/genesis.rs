@@ -182,8 +182,18 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
     home.join(&genesis, &settings)?;
 
     let role = producer.map_or("a follower".into(), |id| format!("producer {id}"));
+    let links = match (home.settings()?.peers.admitted(), producer) {
+        (None, _) => "It links to anyone, who can then copy every account.",
+        (Some(_), Some(_)) => {
+            "It links only to producers, and to nodes that `marrowgate peers admit` lists."
+        }
+        (Some(_), None) => {
+            "It gets no block until the other operators have given its card.json to `marrowgate \
+             peers admit`. Do the same here with the cards of the nodes that are not in the genesis."
+        }
+    };
     let text = format!(
-        "Joined {:?} as {role}. Look over {}, then run:\n  marrowgate node --home {}",
+        "Joined {:?} as {role}. {links}\nLook over {}, then run:\n  marrowgate node --home {}",
         genesis.name,
         home.settings_file().display(),
         home.path().display()

@@ -41,8 +41,8 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         |node: &String| node.parse().or_else(|_| Card::read(Path::new(node)).map(|it| it.key));
     let named = nodes.iter().map(key).collect::<anyhow::Result<Vec<Address>>>()?;
     let home = Home::new(home);
-    let listed = home.settings()?.peers.admit;
-    let mut keys = listed.clone().unwrap_or_default();
+    let peers = home.settings()?.peers;
+    let (listed, mut keys) = (peers.admitted(), peers.admit.clone().unwrap_or_default());
     if let Command::Admit(_) = args.command {
         for key in named {
             keys.extend((!keys.contains(&key)).then_some(key));

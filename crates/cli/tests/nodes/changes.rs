@@ -70,7 +70,8 @@ impl Operators {
         let (hash, seed, api) = (&self.hash, self.ports[2 * seed], self.ports[2 * node + 1]);
         let settings = format!(
             "--setting api.listen=127.0.0.1:{api} --setting chain.keep_blocks={} \
-             --setting chain.checkpoint_blocks=8 --setting peers.listen=127.0.0.1:{}",
+             --setting chain.checkpoint_blocks=8 --setting peers.listen=127.0.0.1:{} \
+             --setting peers.admit_anyone=true",
             self.keep_blocks,
             self.ports[2 * node]
         );

@@ -126,7 +126,7 @@ fn metric(network: &Network, node: usize, name: &str) -> f64 {
 #[test]
 #[allow(clippy::disallowed_fields, reason = "this chain has had no change")]
 fn neither_strangers_nor_followers_with_a_place_can_make_a_follower_flood_its_upstream() {
-    let mut network = Network::launch(1, 1, |_| ());
+    let mut network = Network::launch(1, 1, |it| it.settings.peers.admit_anyone = true);
     let peers = Home::new(network.devnet.node(1).home()).settings().unwrap().peers.listen;
     let chain = network.devnet.genesis().chain();
     let junk = frames(&[unpayable_transfers(chain)], 20);
@@ -148,7 +148,7 @@ fn neither_strangers_nor_followers_with_a_place_can_make_a_follower_flood_its_up
 
 #[test]
 fn a_node_with_capped_memory_makes_blocks_and_serves_clients_through_every_flood() {
-    let mut network = Network::launch(1, 0, |_| ());
+    let mut network = Network::launch(1, 0, |it| it.settings.peers.admit_anyone = true);
     network.devnet.node(0).kill().unwrap();
     let home = Home::new(network.devnet.node(0).home());
     let capped = format!(r#"ulimit -d {MEMORY_CAP_KIB}; exec "$0" node --home "$1""#);
@@ -209,7 +209,7 @@ fn a_node_with_capped_memory_makes_blocks_and_serves_clients_through_every_flood
 #[test]
 fn strangers_on_the_peer_port_leave_a_node_its_files() {
     const FILES: usize = 256;
-    let mut network = Network::launch(1, 0, |_| ());
+    let mut network = Network::launch(1, 0, |it| it.settings.peers.admit_anyone = true);
     network.devnet.node(0).kill().unwrap();
     let home = Home::new(network.devnet.node(0).home());
     let capped = format!(r#"ulimit -n {FILES}; exec "$0" node --home "$1""#);

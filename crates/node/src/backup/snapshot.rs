@@ -43,6 +43,7 @@ pub(super) const INDEX: &str = "accounts";
 pub(super) fn copy(data: &Path, folder: &Path) -> Result<()> {
     let chain = folder.join("chain");
     create_folder(&chain).map_err(at(folder))?;
+    crate::home::close_to_other_users(folder);
     for mark in [folder.join(UNFINISHED_MARK), chain.join(COPY_MARK)] {
         replace_file(&mark, &[]).map_err(at(&mark))?;
     }

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 pub(super) struct Gauges {
     pub(super) key: Address,
     pub(super) data: PathBuf,
+    pub(super) is_admission_undecided: bool,
     pub(super) views: watch::Receiver<Arc<View>>,
 }
 
@@ -64,6 +65,11 @@ impl Gauges {
                 "other_timelines",
                 "Other timelines of this chain that peers were on in the last 5 minutes",
                 view.other_timelines as u64,
+            ),
+            (
+                "admission_undecided",
+                "1 if it links to anyone, and no operator has chosen that",
+                self.is_admission_undecided.into(),
             ),
             ("double_voters", "Producers seen to vote twice", view.double_votes.len() as u64),
             (

@@ -393,7 +393,7 @@ impl Parts<'_> {
             ConnectionLimits::new(marrowgate_http::files_left(self.settings.api.max_connections));
         let transport =
             Transport::new(key, epochs.clone(), book, PROTOCOL_VERSIONS, pools, limits, links);
-        self.settings.peers.admit.iter().for_each(|keys| transport.admit_only(keys));
+        self.settings.peers.admitted().into_iter().for_each(|keys| transport.admit_only(keys));
 
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");
@@ -401,6 +401,7 @@ impl Parts<'_> {
         ours.register_collector(Box::new(Gauges {
             key: key.address(),
             data: self.home.data(),
+            is_admission_undecided: self.settings.peers.is_undecided(),
             views: views.clone(),
         }));
         if let Some(place) = self.settings.backup.to.clone() {

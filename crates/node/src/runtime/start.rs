@@ -45,7 +45,13 @@ pub(super) fn open(
 
 fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeError> {
     let (key, genesis, mut settings) = (home.key()?, home.genesis()?, home.settings()?);
-    home.guard_key();
+    home.guard();
+    if settings.peers.is_undecided() {
+        tracing::warn!(
+            "anyone who reaches this node can copy every account: run `marrowgate peers admit`, or \
+             set peers.admit_anyone"
+        );
+    }
     if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
         return Err(NodeError::NotADevnet);
     }

@@ -159,8 +159,20 @@ enum Command {
     Statement(report::Statement),
 }
 
+/// These commands print links, bank details and what members hold. A shell makes the file that they go to.
+fn close_redirected_output() {
+    let output = std::os::fd::AsFd::as_fd(&std::io::stdout()).try_clone_to_owned();
+    let file = output.map(std::fs::File::from).ok();
+    if let Some(file) = file.filter(|it| it.metadata().is_ok_and(|it| it.is_file()))
+        && let Err(error) = marrowgate_disk::close_to_others(&file)
+    {
+        eprintln!("warning: other users can read the file that this output goes to ({error})");
+    }
+}
+
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     global.is_verbose.get_or_init(|| args.verbose);
+    close_redirected_output();
     args.records.into_iter().for_each(|it| _ = global.bank_records.set(it));
     let ran = match args.command {
         Command::Create(args) => sheet::create(args, global).await,

@@ -750,7 +750,7 @@ fn an_unlisted_follower_gets_no_block_and_a_listed_one_does() {
     for node in 0..3 {
         support::json(&dir, &format!("peers admit --home node{node} {} {}", key(2), key(3)));
         let listed = support::json(&dir, &format!("peers remove --home node{node} {}", key(3)));
-        assert_eq!(listed["admit"], json!([key(2)]));
+        assert_eq!(listed["admit"], json!([key(0), key(1), key(2)]));
     }
     assert!(std::fs::read_to_string(&settings).unwrap().contains("own remark"));
     nodes[3].wipe().unwrap();

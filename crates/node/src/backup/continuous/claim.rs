@@ -34,6 +34,9 @@ pub(super) fn open(origin: &Origin, place: &Path) -> Result<Objects> {
         if !exists && parent.is_some_and(|it| data.starts_with(it)) {
             fs::create_dir(place).and_then(|()| sync_name(place)).map_err(unusable)?;
         }
+        if marrowgate_disk::is_folder(place).map_err(unusable)? {
+            crate::home::close_to_other_users(place);
+        }
     }
     Objects::open(place)
 }
