@@ -2,12 +2,12 @@
 // can go back without beginning another.
 
 import { type BlockSummary, Refused, type Status } from "../client/index.ts";
-import { node } from "./node.ts";
+import { node, PULSE } from "./node.ts";
 
 /** Nodes behind one address may be this far apart. */
 const SPREAD_BLOCKS = 3;
-/** A node cannot be restored between two looks that are closer than this. */
-const GAP_MS = 3_000;
+/** A node cannot be restored while a look is no later than this. */
+const GAP_MS = 2_000;
 
 export class Finality {
   /** The highest final block so far. */
@@ -19,7 +19,7 @@ export class Finality {
   async check({ ready, final, timeline }: Status): Promise<"kept" | "gone back" | "rewritten"> {
     if (timeline !== this.#timeline) [this.seen, this.#timeline] = [null, timeline];
     const [seen, now] = [this.seen, performance.now()];
-    this.#inDoubt ||= now - this.#looked > GAP_MS || !ready;
+    this.#inDoubt ||= now - this.#looked > PULSE.status() + GAP_MS || !ready;
     this.#looked = now;
     if (!final) return "kept";
     if (seen && final.height < seen.height) {

@@ -6,7 +6,7 @@ import { useRef } from "preact/hooks";
 import { OtherChain, type Status } from "../client/index.ts";
 import { Finality } from "./finality.ts";
 import { count, counted, duration } from "./format.ts";
-import { type Chain, LIVE, node, SLOW, useAnythingOld, useLoad } from "./node.ts";
+import { type Chain, node, PULSE, SLOW, useAnythingOld, useLoad } from "./node.ts";
 import { Notice, Text } from "./parts/basics.tsx";
 import { RecentLoss } from "./parts/loss.tsx";
 
@@ -59,7 +59,7 @@ export function useHealth(): Health {
     }
   };
   const { value, error } = useLoad(load, [], (found) =>
-    typeof found === "string" ? null : LIVE(),
+    typeof found === "string" ? null : PULSE.status(),
   );
   if (typeof value === "string") return { chain: null, trouble: value };
   if (!value) return { chain: null, trouble: error ? "silent" : null };

@@ -10,6 +10,7 @@ import {
   Refused,
   type Status,
 } from "../client/index.ts";
+import { relaxing } from "./attention.ts";
 import { type Loading, refresh } from "./refresh.ts";
 import { useWatched, Watched } from "./storage.ts";
 
@@ -52,7 +53,9 @@ export function useChain(): Chain {
 export type { Loading };
 
 export const LIVE = () => 1_000;
-export const SLOW = () => 4_000;
+export const SLOW = relaxing(4_000, 60_000);
+/** For the node's status and the member's balance, which show that anything else may have changed. */
+export const PULSE = { status: relaxing(1_000, 10_000), balance: relaxing(4_000, 10_000) };
 /** For what cannot change once it is there. */
 export const SETTLED = () => null;
 
@@ -89,7 +92,7 @@ export function useLoad<T>(
 }
 
 /** Calls `act` whenever `count` has changed since the part was last drawn. */
-export function useOnChange(count: number, act: () => void): void {
+export function useOnChange(count: number | string | undefined, act: () => void): void {
   const last = useRef(count);
   useEffect(() => {
     if (last.current !== count) act();

@@ -5,6 +5,7 @@
 
 import { BadValue, messageOf, Refused } from "../client/index.ts";
 import { stopwatch } from "../client/stopwatch.ts";
+import { onStir } from "./attention.ts";
 
 const RETRY_MS = 2_000;
 /** An answer is old if it took this long, or if its successor is this much overdue. */
@@ -42,6 +43,8 @@ export function refresh<T>(
   // Loads are numbered, so that none replaces the answer to a later one.
   let [made, answered] = [0, 0];
   let [next, late, skipped] = [0, 0, false];
+  /** Whether the last answer is older than its page would now allow. */
+  let isOverdue = () => false;
   const tell = (latest: Loading<T>) => {
     last = latest;
     show(latest);
@@ -58,6 +61,7 @@ export function refresh<T>(
     skipped = document.hidden && "value" in last;
     if (skipped) return;
     made += 1;
+    isOverdue = () => false;
     const [turn, ageMs] = [made, stopwatch()];
     schedule(patienceMs, Math.min(2 * patienceMs, LOST_MS.most));
     try {
@@ -67,6 +71,7 @@ export function refresh<T>(
       [answered, skipped] = [waitMs === null ? made : turn, false];
       clear();
       if (waitMs === null) return tell({ value });
+      isOverdue = () => ageMs() > (again(value) ?? waitMs);
       const isOld = () => ageMs() > waitMs + LATE_MS;
       tell({ value, old: ageMs() > LATE_MS });
       // A slow load shortens the pause, but leaves the node some rest.
@@ -83,8 +88,10 @@ export function refresh<T>(
   };
   const resume = () => skipped && attempt(LOST_MS.first);
   document.addEventListener("visibilitychange", resume);
+  const stopListening = onStir(() => isOverdue() && attempt(LOST_MS.first));
   attempt(LOST_MS.first);
   return () => {
+    stopListening();
     answered = Number.POSITIVE_INFINITY;
     clear();
     document.removeEventListener("visibilitychange", resume);

@@ -35,16 +35,21 @@ impl Client {
             self.at_fit_node(|node| self.relay_to(node, route, &body)).await;
         let relayed = Relayed { left_a_node, ..result? };
         let is_elsewhere = relayed.status == StatusCode::GONE && body.is_none();
-        for node in (0..self.nodes.endpoints.len()).filter(|&it| is_elsewhere && it != self.node())
-        {
+        let other = if is_elsewhere { self.relay_elsewhere(route).await } else { None };
+        Ok(other.unwrap_or(relayed))
+    }
+
+    /// The first success that a GET has at a sound node which is not in use.
+    pub async fn relay_elsewhere(&self, route: &str) -> Option<Relayed> {
+        for node in (0..self.nodes.endpoints.len()).filter(|&it| it != self.node()) {
             if self.nodes.is_well(node).await
-                && let Ok((other, _)) = self.relay_to(node, route, &body).await
+                && let Ok((other, _)) = self.relay_to(node, route, &None).await
                 && other.status.is_success()
             {
-                return Ok(other);
+                return Some(other);
             }
         }
-        Ok(relayed)
+        None
     }
 
     /// A refusal says nothing against a node, since the one who asks may have demanded anything.

@@ -9,7 +9,7 @@ use marrowgate_treasury::{CashOut, Who, strands_money};
 use marrowgate_types::{Address, Units, encode};
 
 use crate::Gateway;
-use crate::nodes::{Answer, Lane};
+use crate::nodes::{Answer, Lane, Urgency};
 use crate::passes::Caller;
 use crate::reply::{Refusal, Reply, keep};
 use crate::request::{Asked, bad_body, receive};
@@ -55,7 +55,7 @@ impl Gateway {
 
     async fn contract_info(&self, contract: Address) -> Reply<ContractInfo> {
         let route = format!("/v1/contracts/{contract}?at=confirmed");
-        Ok(self.nodes.get(Lane::Reads, &route).await?.value)
+        Ok(self.nodes.get(Lane::Reads(Urgency::Prompt), &route).await?.value)
     }
 
     /// Whether money would be stranded at an address. Clients ask that before each payment, so members may
@@ -106,7 +106,7 @@ impl Gateway {
             return Err(Refusal::not_own());
         }
         self.use_of(contract, &method).await?;
-        self.check(&mut caller, Standing::Holder, asked.value("min_height")?).await?;
+        self.check(&mut caller, Standing::Holder).await?;
         let described = self.method(contract, &method).await?;
         let (args, bytes) = match input {
             Some(Bytes(input)) => (None, input),
@@ -119,7 +119,8 @@ impl Gateway {
         let input = args.is_none().then_some(Bytes(bytes));
         let max_units = Some(max_units.unwrap_or(MAX_UNITS).min(MAX_UNITS));
         let call = CallRequest { input, args, value, tip, max_units, ..as_member(account, method) };
-        let Answer { mut value, freshness, .. } = self.nodes.run(&asked.route(&[])?, &call).await?;
+        let Answer { mut value, freshness, .. } =
+            self.nodes.run(Urgency::Prompt, &asked.route(&[])?, &call).await?;
         keep(&mut value, &table::SIMULATION);
         Ok(freshness.json(&value))
     }
@@ -137,7 +138,7 @@ impl Gateway {
             // How the call fails would show what has become of another's cash-out.
             Use::CallOnCashOut => {
                 let number: u64 = borsh::from_slice(input).map_err(bad_body)?;
-                self.require_person(account).await?;
+                self.require_person(account, Urgency::Prompt).await?;
                 let mut skip = 0u32;
                 loop {
                     let call =

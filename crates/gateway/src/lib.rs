@@ -43,7 +43,8 @@ use marrowgate_treasury::{Reader, Treasury};
 use marrowgate_types::{Address, ChainId};
 use tokio_util::sync::CancellationToken;
 
-use self::limits::{Limits, Party, Seat};
+use self::limits::{Limits, Network, Party, Seat};
+use self::nodes::Urgency;
 use self::recent::Recent;
 use self::reply::{Refusal, Reply};
 use self::request::Asked;
@@ -115,9 +116,11 @@ impl Gateway {
         let Settings { treasury, url, name, currency, tokens, meetings, proxies, rate } = settings;
         let origin = marrowgate_client::origin_of(&url).ok_or(Error::Url)?;
         let chain = client.chain_id().await?;
-        let treasury = Reader::open(&client.allow_stale(), treasury).await?.treasury();
+        // It must start during a halt too.
+        let lenient = client.allow_stale();
+        let treasury = Reader::open(&lenient, treasury).await?.treasury();
         for &token in &tokens {
-            client.contract(token).await?;
+            lenient.contract(token).await?;
         }
         let name = name.as_deref().or(origin.split_once("://").map(|it| it.1)).unwrap_or_default();
         let contracts = [&[treasury.fund, treasury.register], &tokens[..]].concat();
@@ -163,24 +166,30 @@ impl Gateway {
     async fn answer(
         self: &Arc<Self>,
         request: Request<Body>,
-        from: Party,
+        from: Network,
         seat: &Seat,
     ) -> Response {
         let answer = self.route(request, from, seat).await;
         reply::finish(answer.unwrap_or_else(Refusal::into_response), &self.chain_header)
     }
 
-    async fn route(self: &Arc<Self>, request: Request<Body>, from: Party, seat: &Seat) -> Reply {
+    async fn route(self: &Arc<Self>, request: Request<Body>, from: Network, seat: &Seat) -> Reply {
         let (head, body) = request.into_parts();
         let found = Asked::find(&head);
         let needs_pass = found.as_ref().is_some_and(
             |(access, _)| !matches!(access, Access::Read(read) if read.least == Standing::Anyone),
         );
-        let caller = match needs_pass {
-            true => Some(Box::pin(self.admit(&head.headers, from)).await?),
-            false => self.known_caller(&head.headers),
+        let asked = found.as_ref().and_then(|(_, asked)| asked.as_ref().ok());
+        let demand = asked.and_then(|it| it.demand().ok()).unwrap_or_default();
+        let mut caller = match needs_pass {
+            true => Some(Box::pin(self.admit(&head.headers, from, demand)).await?),
+            false => self.known_caller(&head.headers, demand),
         };
-        let party = caller.as_ref().map_or(from, |it| Party::Key(it.pass.key));
+        if let (Some(caller), Some((Access::Submit | Access::Simulate, _))) = (&mut caller, &found)
+        {
+            caller.urgency = Urgency::Prompt;
+        }
+        let party = caller.as_ref().map_or(Party::Network(from), |it| Party::Key(it.pass.key));
         self.limits.spend(party, 1)?;
         if caller.is_some() {
             self.limits.reseat(seat, party)?;

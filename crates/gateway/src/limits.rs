@@ -33,20 +33,28 @@ const TURN_TIME: Duration = Duration::from_secs(5);
 /// The row of a connection that counts against nobody.
 const NOBODY: usize = usize::MAX;
 
+/// Where a client is. One subscriber has all the addresses of an IPv6 network of 64 bits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Party {
-    Network(IpAddr),
-    Key(Address),
-}
+pub(crate) struct Network(IpAddr);
 
-impl Party {
-    /// One subscriber has all the addresses of an IPv6 network of 64 bits.
-    pub(crate) fn at(address: IpAddr) -> Self {
-        Self::Network(match address.to_canonical() {
+impl Network {
+    pub(crate) fn of(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
             IpAddr::V6(it) => IpAddr::V6((it.to_bits() >> 64 << 64).into()),
             v4 => v4,
         })
     }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Party {
+    /// Requests without a pass.
+    Network(Network),
+    Key(Address),
+    /// Passes that have failed.
+    Failures(Network),
+    /// Those among them that name one key. That keeps one program from using up its neighbours' limit.
+    FailuresOf(Network, Address),
 }
 
 pub(crate) struct Limits {
@@ -113,7 +121,11 @@ impl Limits {
 
     /// Counts `requests` that have been let in, even past the limit.
     pub(crate) fn charge(&self, party: Party, requests: u32) {
-        let share = if matches!(party, Party::Network(_)) { KEYS_PER_ADDRESS } else { 1 };
+        let share = if matches!(party, Party::Network(_) | Party::Failures(_)) {
+            KEYS_PER_ADDRESS
+        } else {
+            1
+        };
         let (now, cost) = (self.now_ns(), u64::from(requests) * self.request_ns / share);
         self.paid_until_ns[self.row(party)].update(Relaxed, Relaxed, |it| it.max(now) + cost);
     }
@@ -152,7 +164,7 @@ mod tests {
     use super::*;
 
     fn at(address: &str) -> Party {
-        Party::at(address.parse().unwrap())
+        Party::Network(Network::of(address.parse().unwrap()))
     }
 
     #[test]

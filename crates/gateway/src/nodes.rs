@@ -20,15 +20,40 @@ const TURN_TIME: Duration = Duration::from_secs(2);
 pub(crate) enum Lane {
     /// Reads without a pass, and the first check of a pass.
     Strangers,
-    Reads,
+    Reads(Urgency),
+    Runs(Urgency),
+    /// An archive holds these for seconds while its index is behind.
+    Histories,
     /// Reads that a node holds.
     Held,
-    Runs,
     Lists,
 }
 
-/// How many of each kind may be under way. A node queues 256 views.
-const AT_ONCE: [usize; 5] = [256, 512, 4_096, 128, 4_096];
+/// A crowd of open pages must keep nobody from signing in, paying or voting.
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    /// A member has just used their key.
+    Prompt,
+    /// A page keeps itself up to date.
+    Routine,
+}
+
+impl Lane {
+    /// Its position in `AT_ONCE`.
+    fn index(self) -> usize {
+        match self {
+            Self::Strangers => 0,
+            Self::Reads(urgency) => 1 + urgency as usize,
+            Self::Runs(urgency) => 3 + urgency as usize,
+            Self::Histories => 5,
+            Self::Held => 6,
+            Self::Lists => 7,
+        }
+    }
+}
+
+/// How many of each kind may be under way. A node queues 256 views, and serves them in order.
+const AT_ONCE: [usize; 8] = [256, 256, 256, 64, 32, 128, 4_096, 4_096];
 pub(crate) const MAX_CONNECTIONS: usize = 9_216;
 
 pub(crate) struct Nodes {
@@ -62,13 +87,25 @@ impl Nodes {
         self.ask(lane, route, None).await
     }
 
+    /// The answer of another node than the one in use, if any has one.
+    pub(crate) async fn get_elsewhere<T: DeserializeOwned>(
+        &self,
+        route: &str,
+    ) -> Option<Answer<T>> {
+        let _turn = timeout(TURN_TIME, self.lanes[Lane::Histories.index()].acquire()).await.ok()?;
+        let Relayed { headers, body, .. } = self.client.relay_elsewhere(route).await?;
+        let value = serde_json::from_slice(&body).ok()?;
+        Some(Answer { value, freshness: Freshness::of(&headers), was_repeated: false })
+    }
+
     pub(crate) async fn run<T: DeserializeOwned>(
         &self,
+        urgency: Urgency,
         route: &str,
         call: &CallRequest,
     ) -> Reply<Answer<T>> {
         let body = serde_json::to_vec(call).expect("its keys are text");
-        self.ask(Lane::Runs, route, Some(("application/json", body.into()))).await
+        self.ask(Lane::Runs(urgency), route, Some(("application/json", body.into()))).await
     }
 
     pub(crate) async fn submit<T: DeserializeOwned>(
@@ -85,7 +122,7 @@ impl Nodes {
         route: &str,
         body: Option<(&'static str, Bytes)>,
     ) -> Reply<Answer<T>> {
-        let Ok(_turn) = timeout(TURN_TIME, self.lanes[lane as usize].acquire()).await else {
+        let Ok(_turn) = timeout(TURN_TIME, self.lanes[lane.index()].acquire()).await else {
             return Err(Refusal::of(ErrorCode::Busy));
         };
         let stores = matches!(lane, Lane::Lists);

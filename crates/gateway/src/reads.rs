@@ -19,14 +19,17 @@ impl Gateway {
         asked: &Asked<'_>,
         caller: Option<Caller>,
     ) -> Reply {
-        let lane = if caller.is_some() { Lane::Reads } else { Lane::Strangers };
+        let lane = caller.as_ref().map_or(Lane::Strangers, |it| Lane::Reads(it.urgency));
         let route = asked.route(read.query)?;
         let answer = match caller.filter(|_| read.least > Standing::Anyone) {
             None => self.nodes.get(lane, &route).await?,
             Some(mut caller) => {
                 let account = caller.pass.account;
                 match read.subject {
-                    Subject::Account if asked.address != Some(account) => Err(Refusal::not_own()),
+                    // The client may have a pass for that account too.
+                    Subject::Account | Subject::History if asked.address != Some(account) => {
+                        Err(Refusal::not_own().or_another_pass())
+                    }
                     Subject::Contract => self.contract_of(asked).map(drop),
                     Subject::Recipient => match (self.contract_of(asked), asked.address) {
                         (Err(_), Some(other)) if self.strands_money(other).await? => Ok(()),
@@ -34,13 +37,14 @@ impl Gateway {
                     },
                     _ => Ok(()),
                 }?;
-                self.check(&mut caller, read.least, asked.value("min_height")?).await?;
+                self.check(&mut caller, read.least).await?;
                 match read.subject {
                     Subject::Transaction(sender) => {
                         let is_own =
                             |it: &Value| it.pointer(sender) == Some(&account.to_string().into());
-                        self.own_transaction(asked, &route, is_own).await?
+                        self.own_transaction(asked, (lane, &route), is_own).await?
                     }
+                    Subject::History => self.nodes.get(Lane::Histories, &route).await?,
                     _ => self.nodes.get(lane, &route).await?,
                 }
             }
@@ -59,11 +63,11 @@ impl Gateway {
     }
 
     /// Another's transaction must look like one that is unknown, even in how long the answer takes.
-    /// So it is asked for without a hold first.
+    /// So it is asked for without a hold first, and in both cases of the other nodes, which may keep more.
     async fn own_transaction(
         &self,
         asked: &Asked<'_>,
-        route: &str,
+        (lane, route): (Lane, &str),
         is_own: impl Fn(&Value) -> bool,
     ) -> Reply<Answer<Value>> {
         let own = |answer: Reply<Answer<Value>>| match answer {
@@ -77,7 +81,13 @@ impl Gateway {
             })),
         };
         let at_once = asked.route(&[])?;
-        let answer = own(self.nodes.get(Lane::Reads, &at_once).await)?;
+        let answer = match own(self.nodes.get(lane, &at_once).await) {
+            Err(unknown) if unknown.problem.code == ErrorCode::NotFound => {
+                let elsewhere = self.nodes.get_elsewhere(&at_once).await;
+                return elsewhere.filter(|it| is_own(&it.value)).ok_or(unknown);
+            }
+            answer => answer?,
+        };
         if route == at_once || answer.value["final"] == true {
             return Ok(answer);
         }

@@ -58,7 +58,7 @@ impl Gateway {
 
     pub(crate) async fn record(self: &Arc<Self>, asked: &Asked<'_>, mut caller: Caller) -> Reply {
         let id = String::from_utf8(asked.bytes("id")?).unwrap_or_default();
-        self.check(&mut caller, Standing::Holder, None).await?;
+        self.check(&mut caller, Standing::Holder).await?;
         let call = CallRequest::new("secret", encode(&id));
         let ballot: Option<SecretBallot> = self.own_view(self.treasury.ballots, &call).await?;
         let meeting = ballot.map(|it| it.secrecy.meeting).filter(|it| self.meetings.contains(it));

@@ -66,7 +66,7 @@ impl Freshness {
 pub(crate) struct Refusal {
     pub(crate) problem: Problem,
     /// Whether a new pass may help.
-    wants_pass: bool,
+    pub(crate) wants_pass: bool,
     freshness: Option<Box<Freshness>>,
 }
 
@@ -88,7 +88,11 @@ impl Refusal {
     }
 
     pub(crate) fn wanting_pass(why: &str) -> Self {
-        Self { wants_pass: true, ..Self::denied(why) }
+        Self::denied(why).or_another_pass()
+    }
+
+    pub(crate) fn or_another_pass(self) -> Self {
+        Self { wants_pass: true, ..self }
     }
 
     /// A client takes `denied` to mean that another node may have the transaction. What the table

@@ -36,6 +36,7 @@ impl<'a> Asked<'a> {
     /// The route that a request matches, unless that is denied.
     pub(crate) fn find(head: &'a Parts) -> Option<(&'static Access, Reply<Self>)> {
         let (method, path) = (head.method.as_str(), head.uri.path());
+        let method = if method == "HEAD" { "GET" } else { method };
         let matches = |pattern: &str| {
             let mut given = path.split('/');
             let fits = |it: &str| given.next().is_some_and(|is| it == is || it.starts_with('{'));

@@ -65,7 +65,7 @@ impl Gateway {
         let is_refused = |it: &Entry| it.problem().is_some_and(|it| tells_of_the_account(it.code));
         if entries.iter().any(is_refused) {
             let is_taken = entries.iter().any(|it| it.problem().is_none());
-            let checked = Box::pin(self.check(&mut caller, Standing::Invited, None)).await;
+            let checked = Box::pin(self.check(&mut caller, Standing::Invited)).await;
             checked.map_err(|why| if is_taken { Refusal::of(ErrorCode::InDoubt) } else { why })?;
         }
         if let Some(problem) = entries[0].problem().filter(|_| is_lone) {
@@ -95,14 +95,14 @@ impl Gateway {
         }
         // A node calls a repeat known whatever its signature, which would confirm a guess of one.
         if body.signer() != caller.pass.key {
-            Box::pin(self.check(caller, Standing::Invited, None)).await?;
+            Box::pin(self.check(caller, Standing::Invited)).await?;
         }
         match kind_of(&body.action) {
             Kind::Denied => Err(not_for_members()),
             Kind::Plain(least) => caller.require(least),
             Kind::Call(call) => {
                 // Whether a call is allowed may depend on what the account has done.
-                Box::pin(self.check(caller, Standing::Holder, None)).await?;
+                Box::pin(self.check(caller, Standing::Holder)).await?;
                 let allowed =
                     self.allow_call(body.sender, call.contract, &call.method, &call.input);
                 Box::pin(allowed).await

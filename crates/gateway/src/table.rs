@@ -41,6 +41,8 @@ pub(crate) enum Subject {
     Chain,
     /// The address in the path is the pass's account.
     Account,
+    /// The same, and only an archive has the answer.
+    History,
     /// The pass's account is the sender, which this JSON pointer finds in the reply.
     Transaction(&'static str),
     /// The address in the path is one of the treasury's contracts, or a named token.
@@ -137,7 +139,7 @@ pub(crate) use replies::{SIMULATION, TRANSACTION};
 pub(crate) const ROUTES: &[(&str, &str, Access)] = {
     use Access::{Denied, Record, Simulate, Submit, View};
     use Standing::{Anyone, Holder, Invited};
-    use Subject::{Account, Chain, Contract, Recipient, Transaction};
+    use Subject::{Account, Chain, Contract, History, Recipient, Transaction};
     use replies::*;
     &[
         ("POST", "/v1/transactions", Submit),
@@ -155,7 +157,7 @@ pub(crate) const ROUTES: &[(&str, &str, Access)] = {
         ("GET", "/v1/accounts/{address}/nonces/{nonce}", read(Invited, Account, &[], TRANSACTION)),
         ("GET", "/v1/accounts/{address}/calls", read(Holder, Account, &["after"], CALLS)),
         ("GET", "/v1/accounts/{address}/history",
-            read(Holder, Account, &["cursor", "from_time", "before", "limit"], HISTORY)),
+            read(Holder, History, &["cursor", "from_time", "before", "limit"], HISTORY)),
         ("GET", "/v1/transactions/{id}",
             read(Invited, Transaction("/sender"), &["until", "hold_ms"], TRANSACTION)),
         ("GET", "/v1/transactions/{id}/signed",
@@ -165,7 +167,7 @@ pub(crate) const ROUTES: &[(&str, &str, Access)] = {
         ("GET", "/v1/tokens/{token}", read(Holder, Chain, &[], SUPPLY)),
         ("GET", "/v1/tokens/{token}/accounts/{address}", read(Holder, Account, &[], TOKEN_BALANCE)),
         ("GET", "/v1/tokens/{token}/accounts/{address}/history",
-            read(Holder, Account, &["cursor", "from_time", "before", "limit"], HISTORY)),
+            read(Holder, History, &["cursor", "from_time", "before", "limit"], HISTORY)),
         ("GET", "/v1/record", Record),
         // A proof holds the balances of the accounts beside its own.
         ("GET", "/v1/accounts/{address}/proof", Denied),

@@ -70,7 +70,7 @@ impl Gateway {
             Use::OfPerson(output) => (Standing::Holder, true, output),
             Use::Call | Use::CallOnCashOut => return Err(not_for_members()),
         };
-        self.check(&mut caller, least, asked.value("min_height")?).await?;
+        self.check(&mut caller, least).await?;
         let described = self.method(contract, &method).await?;
         let given = match input {
             Some(input) => described.decode_input(&input).map_err(bad_body)?,
@@ -79,14 +79,14 @@ impl Gateway {
         let args = confine(&described, &given, account)?;
         let input = described.encode_input(&args).map_err(bad_body)?;
         if is_personal {
-            self.require_person(account).await?;
+            self.require_person(account, caller.urgency).await?;
         }
 
         let route = asked.route(&[])?;
         let run = async |input| {
             let call = as_member(account, method.clone());
             let call = CallRequest { input: Some(Bytes(input)), ..call };
-            self.nodes.run::<Viewed>(&route, &call).await
+            self.nodes.run::<Viewed>(caller.urgency, &route, &call).await
         };
         let (answer, output) = match output {
             Output::Whole(rebuild) => {

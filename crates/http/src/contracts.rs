@@ -97,7 +97,7 @@ pub(super) async fn contract(
     api.read(move |_, snapshot| {
         let state = &snapshot.tip(at).state;
         let (contract, account) = (existing(state, address)?, state.account(address)?);
-        let interface = describe::interface(&contract.module).map(serde_json::to_value);
+        let interface = describe::interface(&contract.module).map(|it| serde_json::to_value(&*it));
         Ok(json(&ContractInfo {
             height: state.height(),
             address,

@@ -1,15 +1,21 @@
 //! The ledger's records, as the API shows them.
 
+use std::convert::Infallible;
+use std::sync::{Arc, LazyLock};
+
 use marrowgate_abi::{Interface, MAX_JSON_BYTES, Method, SECTION, Type};
 use marrowgate_api as api;
 use marrowgate_ledger::{
     Approval, Board, Computation, Entry, Event, Failure, Module, Receipt, Status, Wait,
 };
-use marrowgate_types::{Address, TxId};
+use marrowgate_types::{Address, Hash, TxId};
+use quick_cache::sync::Cache;
 use serde_json::Value;
 
 use super::memory::Memory;
 use super::reply::Reply;
+
+const CACHED_INTERFACES: usize = 16;
 
 /// The changes of status among a block's receipts, as the API shows them.
 pub fn changes(receipts: &[Receipt], block_is_final: bool) -> Vec<api::Outcome> {
@@ -78,8 +84,14 @@ pub(super) fn behind(wait: &Wait) -> Option<TxId> {
 }
 
 /// The interface that a module carries. Anyone can deploy a bad one, which counts as none.
-pub(super) fn interface(module: &Module) -> Option<Interface> {
-    Interface::parse(module.custom_section(SECTION)?).ok()
+pub(super) fn interface(module: &Module) -> Option<Arc<Interface>> {
+    /// By the hash of their text. Parsing a treasury's takes many times as long as running its view.
+    static PARSED: LazyLock<Cache<Hash, Option<Arc<Interface>>>> =
+        LazyLock::new(|| Cache::new(CACHED_INTERFACES));
+    let section = module.custom_section(SECTION)?;
+    let parse = || Ok::<_, Infallible>(Interface::parse(section).ok().map(Arc::new));
+    let Ok(parsed) = PARSED.get_or_insert_with(&Hash::of(section), parse);
+    parsed
 }
 
 pub(super) fn upgraders((board, approvals): (Board, Vec<Approval>)) -> api::Upgraders {
@@ -173,7 +185,7 @@ impl<'a> Values<'a> {
 
 /// The interfaces that one reply has parsed, by their text. Any further ones count as none.
 #[derive(Default)]
-pub(super) struct Interfaces(Vec<(Module, Option<Interface>)>);
+pub(super) struct Interfaces(Vec<(Module, Option<Arc<Interface>>)>);
 
 impl Interfaces {
     const MOST: usize = 16;
@@ -187,6 +199,6 @@ impl Interfaces {
         if at == self.0.len() && at < Self::MOST {
             self.0.push((module.clone(), interface(&module)));
         }
-        self.0.get(at)?.1.as_ref()
+        self.0.get(at)?.1.as_deref()
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -138,9 +138,13 @@ pub(super) async fn events(
 }
 
 /// Wraps the stream's route. A browser gives a stream up for good at any status but 200. So one that
-/// resumes while the node is not ready, or is full, gets a stream that ends at once, and comes again.
+/// opens or resumes while the node is not ready, or is full, gets a stream that ends at once, and comes again.
 pub(super) async fn keep_resuming(request: Request, next: Next) -> Response {
-    let resumes = request.headers().contains_key(LAST_EVENT_ID);
+    // An `EventSource` sends these two, and no id until it has had a final block.
+    let headers = request.headers();
+    let has = |name, value: &str| headers.get(name).is_some_and(|it| it == value);
+    let is_browser = has(ACCEPT, "text/event-stream") && has(CACHE_CONTROL, "no-cache");
+    let resumes = is_browser || headers.contains_key(LAST_EVENT_ID);
     let response = next.run(request).await;
     match response.status() {
         StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS

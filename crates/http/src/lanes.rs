@@ -58,7 +58,7 @@ impl Lanes {
             repeats: Lane::new("looking up repeats", threads.div_ceil(2), 4_096, Kind::Pooled),
             metrics: Lane::new("with its metrics", 1, 64, Kind::Paced),
             signatures: Lane::new("checking signatures", threads, 4_096, Kind::Pooled),
-            short_runs: Lane::new("running views", threads.div_ceil(2), 256, Kind::Idle),
+            short_runs: Lane::new("running views", threads.div_ceil(2), 256, Kind::Pooled),
             long_runs: Lane::new("running long simulations", threads.div_ceil(4), 8, Kind::Idle),
             bodies: Budget::new("receiving requests", BODY_BYTES),
             replies: Budget::new("sending replies", REPLY_BYTES),
@@ -78,7 +78,7 @@ enum Kind {
     Pooled,
     /// The same, but a turn lasts at least `PACED_TURN`, so that a flood cannot keep a core busy.
     Paced,
-    /// On a thread whose priority is lower still.
+    /// On a thread of its own, at the lowest priority. Starting one takes longer than a short view.
     Idle,
 }
 

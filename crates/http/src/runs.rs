@@ -44,7 +44,7 @@ struct Run {
     is_profiled: bool,
     /// Whether `call.max_units` is the node's limit rather than the client's.
     capped: bool,
-    interface: Option<Interface>,
+    interface: Option<Arc<Interface>>,
     /// A client that sends bytes reads bytes, and decoding a large output would be wasted.
     wants_json: bool,
     workspace: Workspace,
@@ -94,7 +94,7 @@ pub(super) async fn view(
             Err(failure) if run.needs_more(&failure, units)? => Err(Stop::Outgrown),
             Err(failure) => Err(Refused::new(ErrorCode::CallFailed, failure).into()),
             Ok(output) => {
-                let mut values = Values::of_large(run.interface.as_ref(), run.workspace.share());
+                let mut values = Values::of_large(run.interface.as_deref(), run.workspace.share());
                 let (height, result) = (run.state.height(), run.result(&mut values, &output)?);
                 Ok(json(&View { height, result, output: Bytes(output) }))
             }
@@ -133,7 +133,7 @@ pub(super) async fn simulate(
             Err(failure) => (None, Some(describe::failure(&failure, step))),
             Ok(output) => (Some(output), None),
         };
-        let mut values = Values::of_receipt(run.interface.as_ref(), run.workspace.share());
+        let mut values = Values::of_receipt(run.interface.as_deref(), run.workspace.share());
         Ok(json(&Simulation {
             height: run.state.height(),
             result: output.as_deref().map_or(Ok(None), |it| run.result(&mut values, it))?,
@@ -239,7 +239,7 @@ impl Run {
             Some(code) => {
                 let refused = |bad| Refused::new(ErrorCode::BadModule, bad);
                 state.ledger().check_module(code).map_err(refused)?;
-                Interface::of_module(code).ok().flatten()
+                Interface::of_module(code).ok().flatten().map(Arc::new)
             }
             None => describe::interface(&present),
         };

@@ -63,10 +63,10 @@ fn show(api: &Api, snapshot: &Snapshot, transaction: &Transaction, ended: Option
         snapshot.module_of(call.contract, transaction.id(), height)
     };
     let interface = match transaction.body().action.code() {
-        Some(code) => Interface::of_module(code).ok().flatten(),
+        Some(code) => Interface::of_module(code).ok().flatten().map(Into::into),
         None => call.map(ran).transpose()?.flatten().as_ref().and_then(describe::interface),
     };
-    let mut values = Values::of_large(interface.as_ref(), api.lanes.json_memory.share());
+    let mut values = Values::of_large(interface.as_deref(), api.lanes.json_memory.share());
     let args = call.map_or(Ok(None), |call| values.args(&call.method, &call.input))?;
     let (height, transaction) =
         (snapshot.height(Level::Confirmed), JsonTransaction::from(transaction));

@@ -308,7 +308,7 @@ fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> R
                 let interface = module.as_ref().and_then(describe::interface);
                 info.output = Some(Bytes(call.output.clone()));
                 let mut values =
-                    Values::of_receipt(interface.as_ref(), api.lanes.json_memory.share());
+                    Values::of_receipt(interface.as_deref(), api.lanes.json_memory.share());
                 info.result = values.result(&call.method, &call.output)?;
                 info.events = values.events(&call.events, module_of)?;
                 info.more_events = call.more_events;

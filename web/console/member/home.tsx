@@ -1,8 +1,18 @@
 // A member's first page: their money, any open ballot, and what came in and went out.
 
 import { type Account, type Ballot, Treasury } from "../../client/index.ts";
+import { stir } from "../attention.ts";
 import { COOPERATIVE } from "../format.ts";
-import { confirmed, type Loading, node, SETTLED, SLOW, useLoad } from "../node.ts";
+import {
+  confirmed,
+  type Loading,
+  node,
+  PULSE,
+  SETTLED,
+  SLOW,
+  useLoad,
+  useOnChange,
+} from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { useTiming } from "../parts/stage.tsx";
 import { routes } from "../routes.ts";
@@ -40,7 +50,9 @@ export type Balance = Loading<Account>;
 /** The frame asks for this beside the node's status, since it draws no page before that has come. */
 export function useBalance(member: Membership | null): Balance {
   const load = async () => (member ? node.account(member.account) : undefined);
-  return useLoad(load, [member?.account], member ? SLOW : SETTLED);
+  const found = useLoad(load, [member?.account], member ? PULSE.balance : SETTLED);
+  useOnChange(found.value?.balance, stir);
+  return found;
 }
 
 export function HomePage({ member, found }: { member: Membership; found: Balance }) {
