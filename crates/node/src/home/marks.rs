@@ -129,7 +129,7 @@ impl Home {
                     default_folder().ok().filter(|it| it.metadata().is_ok() && !has_mark(place));
                 places.extend(usual.and_then(|it| place_in(&it).ok()).filter(has_mark));
             }
-            _ => save(&noted, "")?,
+            _ => self.prepare_data().and_then(|()| save(&noted, ""))?,
         }
         Ok(places)
     }
