@@ -47,7 +47,7 @@ pub use proof::{
 };
 pub use reads::NonceUse;
 pub use refusal::Refusal;
-pub use relay::Relayed;
+pub use relay::{Elsewhere, Relayed};
 pub use signer::{Signer, start_of_word, with_margin};
 pub use turns::{Answered, Turn, in_turn, look_gap};
 pub use wait::Wait;

@@ -25,6 +25,19 @@ pub struct Relayed {
     pub body: Bytes,
     /// Whether a node may have acted on a copy of the request that was given up.
     pub left_a_node: bool,
+    /// Whether the node does not keep what was asked for, and another that may keep it could not say.
+    pub lacks_a_node: bool,
+}
+
+/// What the nodes that are not in use say.
+#[derive(Debug)]
+pub enum Elsewhere {
+    /// One has the answer.
+    Found(Box<Relayed>),
+    /// None keeps it.
+    Nowhere,
+    /// One of them could not say.
+    Unknown,
 }
 
 impl Client {
@@ -34,22 +47,32 @@ impl Client {
         let Tried { result, left_a_node } =
             self.at_fit_node(|node| self.relay_to(node, route, &body)).await;
         let relayed = Relayed { left_a_node, ..result? };
-        let is_elsewhere = relayed.status == StatusCode::GONE && body.is_none();
-        let other = if is_elsewhere { self.relay_elsewhere(route).await } else { None };
-        Ok(other.unwrap_or(relayed))
+        if relayed.status != StatusCode::GONE || body.is_some() {
+            return Ok(relayed);
+        }
+        Ok(match self.relay_elsewhere(route).await {
+            Elsewhere::Found(other) => *other,
+            Elsewhere::Nowhere => relayed,
+            Elsewhere::Unknown => Relayed { lacks_a_node: true, ..relayed },
+        })
     }
 
-    /// The first success that a GET has at a sound node which is not in use.
-    pub async fn relay_elsewhere(&self, route: &str) -> Option<Relayed> {
+    /// Makes a GET at the nodes that are not in use, until a sound one has the answer.
+    pub async fn relay_elsewhere(&self, route: &str) -> Elsewhere {
+        let mut found = Elsewhere::Nowhere;
         for node in (0..self.nodes.endpoints.len()).filter(|&it| it != self.node()) {
-            if self.nodes.is_well(node).await
-                && let Ok((other, _)) = self.relay_to(node, route, &None).await
-                && other.status.is_success()
-            {
-                return Some(other);
+            let reply = match self.nodes.is_well(node).await {
+                true => self.relay_to(node, route, &None).await.ok().map(|it| it.0),
+                false => None,
+            };
+            match reply {
+                Some(other) if other.status.is_success() => return Elsewhere::Found(other.into()),
+                Some(other)
+                    if [StatusCode::GONE, StatusCode::NOT_FOUND].contains(&other.status) => {}
+                _ => found = Elsewhere::Unknown,
             }
         }
-        None
+        found
     }
 
     /// A refusal says nothing against a node, since the one who asks may have demanded anything.
@@ -71,7 +94,15 @@ impl Client {
             return Err(Error::Gateway { url, status: status.as_u16(), retry_after: None });
         }
         let body = response.bytes().await.map_err(|error| self.unreachable(node, error))?;
-        let fitness = Fitness::of(&headers);
-        Ok((Relayed { status, headers, body, left_a_node: false }, fitness))
+        // Every node's final state may be in doubt for a while. A move would gain nothing then, and
+        // leave each submission that is under way in doubt.
+        let mut fitness = Fitness::of(&headers);
+        if fitness < Fitness::Well
+            && self.nodes.endpoints.len() > 1
+            && self.nodes.is_well(node).await
+        {
+            fitness = Fitness::Well;
+        }
+        Ok((Relayed { status, headers, body, left_a_node: false, lacks_a_node: false }, fitness))
     }
 }

@@ -90,3 +90,26 @@ async fn a_simulation_keeps_to_the_reply_limit_though_its_node_answers_other_req
     let ended = tokio::time::timeout(Duration::from_secs(20), simulation).await;
     assert!(matches!(ended, Ok(Err(Error::RunTimedOut { .. }))), "{ended:?}");
 }
+
+/// A node that is healthy, and gives any other route this status and a stale answer.
+async fn doubting(status: u16) -> String {
+    let chain = ("marrowgate-chain", "1");
+    let status = axum::http::StatusCode::from_u16(status).unwrap();
+    let doubt = async move || (status, [chain, ("marrowgate-stale", "true")]);
+    serve(Router::new().route("/v1/health", get(async move || [chain])).fallback(doubt)).await
+}
+
+#[tokio::test]
+async fn a_gateway_stays_at_a_healthy_node_whose_final_state_is_in_doubt() {
+    let client = Client::new(&[doubting(200).await, doubting(200).await].join(",")).unwrap();
+    assert!(!client.relay("/v1/lines", None).await.unwrap().left_a_node);
+    assert_eq!(client.node(), 0);
+}
+
+#[tokio::test]
+async fn a_gateway_learns_whether_a_node_that_may_keep_more_is_away() {
+    for (other, is_away) in [(doubting(410).await, false), (serve(Router::new()).await, true)] {
+        let client = Client::new(&[doubting(410).await, other].join(",")).unwrap();
+        assert_eq!(client.relay("/v1/lines", None).await.unwrap().lacks_a_node, is_away);
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use marrowgate_api::{BINARY, CallRequest, ErrorCode, Problem};
-use marrowgate_client::{Client, Relayed};
+use marrowgate_client::{Client, Elsewhere, Relayed};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -60,6 +60,7 @@ pub(crate) struct Nodes {
     client: Client,
     lanes: [Semaphore; AT_ONCE.len()],
     is_silent: AtomicBool,
+    lacks_archive: AtomicBool,
 }
 
 /// A node's success.
@@ -72,7 +73,8 @@ pub(crate) struct Answer<T> {
 
 impl Nodes {
     pub(crate) fn new(client: Client) -> Self {
-        Self { client, lanes: AT_ONCE.map(Semaphore::new), is_silent: AtomicBool::new(false) }
+        let (is_silent, lacks_archive) = Default::default();
+        Self { client, lanes: AT_ONCE.map(Semaphore::new), is_silent, lacks_archive }
     }
 
     pub(crate) fn client(&self) -> &Client {
@@ -93,7 +95,8 @@ impl Nodes {
         route: &str,
     ) -> Option<Answer<T>> {
         let _turn = timeout(TURN_TIME, self.lanes[Lane::Histories.index()].acquire()).await.ok()?;
-        let Relayed { headers, body, .. } = self.client.relay_elsewhere(route).await?;
+        let Elsewhere::Found(found) = self.client.relay_elsewhere(route).await else { return None };
+        let Relayed { headers, body, .. } = *found;
         let value = serde_json::from_slice(&body).ok()?;
         Some(Answer { value, freshness: Freshness::of(&headers), was_repeated: false })
     }
@@ -134,7 +137,16 @@ impl Nodes {
             (Ok(_), true) => tracing::info!("{} answers", self.client.url()),
             _ => {}
         }
-        let Relayed { status, headers, body, left_a_node } = relayed.map_err(|_| unanswered())?;
+        let Relayed { status, headers, body, left_a_node, lacks_a_node } =
+            relayed.map_err(|_| unanswered())?;
+        if matches!(lane, Lane::Histories) {
+            if !self.lacks_archive.swap(lacks_a_node, Relaxed) && lacks_a_node {
+                tracing::warn!("members get no history: no archive among the nodes answers");
+            }
+            if lacks_a_node {
+                return Err(unanswered());
+            }
+        }
         let freshness = Freshness::of(&headers);
         if status.is_success() {
             let value = serde_json::from_slice(&body).map_err(|_| unanswered())?;

@@ -8,8 +8,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::http::HeaderMap;
+use humantime::format_rfc3339_seconds;
 use marrowgate_api::{AccountKeys, CallRequest, Demand, Denial, Pass, View, header};
 use marrowgate_treasury::{Cause, Identity, Who};
 use marrowgate_types::{Address, Hash, encode};
@@ -183,7 +185,7 @@ impl Gateway {
         let inviter = invitation.map(|(it, _)| format!("&inviter={it}")).unwrap_or_default();
         let route = format!("/v1/accounts/{account}/keys?{query}{inviter}");
         let AccountKeys { keys, waiting, denial, .. } = self.nodes.get(lane, &route).await?.value;
-        let is_coming = waiting.iter().any(|it| it.key == key && it.dropped_by.is_none());
+        let coming = waiting.iter().find(|it| it.key == key && it.dropped_by.is_none());
         match (invitation, denial) {
             _ if keys.contains(&key) => Ok(Standing::Holder),
             (Some(_), None) => Ok(Standing::Invited),
@@ -199,10 +201,11 @@ impl Gateway {
                     }
                 }))
             }
-            (None, _) if is_coming => Err(Refusal::wanting_pass(
-                "the board has approved this key, and it will work once the account's delay is over",
-            )),
-            (None, _) => Err(Refusal::wanting_pass(NOT_THE_KEY)),
+            (None, _) => Err(Refusal::wanting_pass(&coming.map_or(NOT_THE_KEY.into(), |it| {
+                let due = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(it.due.0));
+                let due = due.to_string().replace('T', " at ").replace('Z', " UTC");
+                format!("the board has approved this key, and it will work from {due}")
+            }))),
         }
     }
 
