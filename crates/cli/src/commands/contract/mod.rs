@@ -335,7 +335,12 @@ impl Target {
         if let Some(input) = &self.input {
             return Ok(input.to_vec());
         }
-        match (Interface::of_module(&client.code(self.address).await?)?, &self.arguments) {
+        // A gateway shows no code.
+        let interface = match interface_of(client, self.address).await? {
+            None => Interface::of_module(&client.code(self.address).await?)?,
+            described => described,
+        };
+        match (interface, &self.arguments) {
             (Some(interface), arguments) => {
                 let method = interface.method(&self.method)?;
                 Ok(method.encode_input(arguments.as_ref().unwrap_or(&Value::Null))?)

@@ -292,10 +292,7 @@ fn all_that_ada_can_learn(world: usize) -> [BTreeMap<String, (u16, Value)>; 2] {
     probes.insert("balances".into(), ("/v1/balances".into(), Some(json!({ "addresses": [ben] }))));
     probes
         .insert("outcomes".into(), ("/v1/outcomes".into(), Some(json!({ "ids": [other["id"]] }))));
-    let (contract, input) = (token.parse().unwrap(), encode(&(cy, 1_u128)));
-    let sent = door.signer("ada").sign(crate::api::harness::call(contract, "send", input, 9_000));
-    let sent = json!(JsonTransaction::from(&sent.unwrap()));
-    let (_, sent) = door.ask(&door.pass("ada"), "/v1/transactions?until=final", Some(&sent));
+    let sent = door.as_member("ada", &format!("contract call {token} send {}", send(cy, 1)));
     let path = format!("/v1/transactions/{}", sent["id"].as_str().unwrap());
     probes.insert("token's receipt".into(), (path, None));
     for (name, holder) in &subjects[..2] {
