@@ -456,7 +456,9 @@ export class Board {
     // A whole simulation would run the payout.
     const isPayout = proposal.part === "fund" && !!(await this.recordDate(proposal));
     const limit = isPayout ? { max_units: TRIAL_UNITS } : {};
-    const { failure } = await contract.simulate(officer, "approve_on", args, limit);
+    const { failure, result } = await contract.simulate(officer, "approve_on", args, limit);
+    if (result && typeof result === "object" && "AlreadyDone" in result)
+      return "another proposal has settled this already, so an approval would do nothing";
     if (failure && !(isPayout && failure.code === "out_of_units")) return failure.message;
     if (proposal.part !== "fund") return null;
     const { order } = proposal.action;

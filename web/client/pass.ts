@@ -46,15 +46,23 @@ export class Passes {
     if (this.#working && !all.includes(this.#working)) this.#working = undefined;
   }
 
-  /** Makes a request with each in turn, until the gateway asks for no other. */
+  /**
+   * Makes a request with each in turn, until the gateway asks for no other. If it refuses all, the reply
+   * is that to the first of them, and not to whichever was tried last.
+   */
   async show<T extends { headers: Headers }>(send: (pass?: Hex) => Promise<T>): Promise<T> {
+    const [first] = this.#all;
     const order = [...new Set([...(this.#working ? [this.#working] : []), ...this.#all])];
+    let refusal: T | undefined;
     for (;;) {
       const pass = order.shift();
       const reply = await send(pass);
-      const wantsAnother = reply.headers.get("www-authenticate") === "marrowgate-pass";
-      if (!wantsAnother && pass && this.#all.includes(pass)) this.#working = pass;
-      if (!wantsAnother || order.length === 0) return reply;
+      if (reply.headers.get("www-authenticate") !== "marrowgate-pass") {
+        if (pass && this.#all.includes(pass)) this.#working = pass;
+        return reply;
+      }
+      if (pass === first) refusal = reply;
+      if (order.length === 0) return refusal ?? reply;
     }
   }
 }

@@ -73,6 +73,11 @@ export function useSignedIn(): Address | null {
   return useWatched(passes).find((it) => !it.isInvitation)?.account ?? null;
 }
 
+/** The key of the latest pass. A refusal of all passes is about that one. */
+export function useLatestKey(): Address | undefined {
+  return useWatched(passes)[0]?.key;
+}
+
 /** Whether the page may read `account`. A node answers anyone. */
 export function useMayRead(account: Address | undefined): boolean {
   return useSignedIn() === account || !COOPERATIVE;

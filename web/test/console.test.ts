@@ -43,8 +43,8 @@ for (const [look, options] of [
         ["transaction", `${dividend.id}`],
         "succeeded",
         DIVIDEND_ID,
-        '"amount": "1,000.00 coins"',
-        '"paid": "999.999951 coins"',
+        '"amount": "1,000.00"',
+        '"paid": "999.999951"',
       ],
       [["transaction", failed.id], "no effect but its fee", MARKUP],
       [["transaction", running], "prepaid units"],
@@ -134,7 +134,7 @@ test("a new key has no vote, and is remembered only on request", async (t) => {
   await page.reload();
   await open("ballot", fund, ODD_ID);
   await unlock();
-  await see(/No voter has the address .* Only those who were members when the ballot was proposed/);
+  await see(/No voter has the address .* Only those who were members on the ballot's record date/);
   await open("key");
   await page.getByText("Forget this key").click();
   await page.reload();

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Client, Key, Treasury } from "../client/index.ts";
 import { routes } from "../console/routes.ts";
 import { launch, type Visit } from "./browser.ts";
@@ -15,8 +16,21 @@ const NAME = "Rye & <Sons> Co-op";
 
 const [net, browser] = await Promise.all([Devnet.start(1), launch()]);
 after(() => Promise.all([browser.close(), net.stop()]));
-const coop = await SmallCoop.create(net, ["ada", "ben", "cy", "di", "ed", "flo", "gus", "hal"]);
-await coop.run("dividend", "--id", "spring", "80");
+const coop = await SmallCoop.create(net, [
+  "ada",
+  "ben",
+  "cy",
+  "di",
+  "ed",
+  "flo",
+  "gus",
+  "hal",
+  "ida",
+  "jo",
+  "kim",
+  "lou",
+]);
+await coop.run("dividend", "--id", "spring", "120");
 await Promise.all([
   coop.run("bank offer", "--currency", "EUR"),
   coop.run("ballot open", "--id", "agm", "Buy the bakery?"),
@@ -174,6 +188,84 @@ test("a device that loses its key soon after its claim says so", async (t) => {
   await claim(device, link);
   await coop.run("replace-key", "hal", Key.generate().address);
   await device.page.getByText("This device can no longer use the account.").waitFor();
+});
+
+for (const [id, signsOut] of [
+  ["ida", true],
+  ["jo", false],
+] as const) {
+  test(`a member who has lost their passkey and is signed ${signsOut ? "out" : "in"} gets a new key`, async (t) => {
+    const [url, { link, account }] = await Promise.all([
+      site(t),
+      coop.invite(id, "--delay", "12s"),
+    ]);
+    const device = await phone(t, browser, url, signsOut);
+    const { page, tools, authenticator, press, see, miss } = device;
+    const endPasses = async () => {
+      await page.evaluate(() => localStorage.removeItem("marrowgate.passes"));
+      await page.reload();
+    };
+    await claim(device, link);
+    const [lost = ""] = (await net.client.accountKeys(account)).keys;
+    if (signsOut) {
+      await device.open("devices");
+      await press("Sign out");
+    }
+    await tools.send("WebAuthn.clearCredentials", authenticator);
+    await endPasses();
+    await device.follow(link);
+    await page.getByRole("link", { name: /I have lost my passkey/ }).click();
+    await press("Make a passkey");
+    await see("It has not been approved yet.");
+    const key = (await page.locator("p.mono").textContent()) ?? "";
+    assert.notEqual(key, lost);
+    await endPasses();
+    await see("Then press the button below.");
+
+    await coop.run("replace-key", id, key);
+    await press("See whether it has been approved");
+    await see(/has approved this key, and it will work from \d{4}-/);
+    await miss("Start again");
+    await device.follow(link);
+    await see("The invitation has been used.");
+    await device.open("member");
+    await endPasses();
+    await press("Sign in with your passkey");
+    await see("has approved this key");
+    await until(async () => (await net.client.accountKeys(account)).keys.includes(key));
+    await press("Sign in with your passkey");
+    await see("Your money");
+  });
+}
+
+test("an invitation that is left open outlasts its pass", async (t) => {
+  const [url, { link }] = await Promise.all([site(t), coop.invite("kim")]);
+  const device = await phone(t, browser, url, true);
+  await device.follow(link);
+  await device.see("Member kim");
+  const stored = () => device.page.evaluate(() => localStorage.getItem("marrowgate.passes"));
+  const first = await stored();
+  await device.page.clock.setSystemTime(Date.now() + 15 * 60_000);
+  await until(async () => ![first, null].includes(await stored()));
+});
+
+test("a page that rests asks seldom, and catches up at a touch", async (t) => {
+  const [url, { link }] = await Promise.all([site(t), coop.invite("lou")]);
+  const device = await phone(t, browser, url, true);
+  await claim(device, link);
+  await device.see("Open ballot");
+  await device.page.evaluate(() => {
+    const now = performance.now.bind(performance);
+    performance.now = () => now() + 120_000;
+  });
+  await setTimeout(6_000);
+  const views = () => device.sent.filter((it) => it.includes("/view?")).length;
+  const [before, all] = [views(), device.sent.length];
+  await setTimeout(8_000);
+  assert.equal(views(), before);
+  assert.ok(device.sent.length - all <= 3, `${device.sent.slice(all)}`);
+  await device.page.getByText("Your money").click();
+  await until(async () => views() > before);
 });
 
 test("a member with a key file names their account once, and votes", async (t) => {

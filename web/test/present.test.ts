@@ -69,7 +69,7 @@ test("a past dividend shows both members who have had an id, and its record date
   await coop.run("rename", "1002", "1003");
   const tab = await visit(t, browser, net.api);
   await tab.open("dividend", fund, "spring");
-  await says(tab, /when it was proposed, on /);
+  await says(tab, /on its record date, /);
   await tab.page.getByLabel("Id or address").fill("1003");
   await tab.press("Look up");
   await tab.see("Another member had this id then");
@@ -132,7 +132,7 @@ test("one who joined after a dividend was proposed is told of its record date", 
   await tab.open("dividend", coop.fund, "fall");
   await tab.page.getByLabel("Id or address").fill("m1");
   await tab.press("Look up");
-  await tab.see("Not a member on its record date, when this dividend was proposed");
+  await tab.see("Not a member on this dividend's record date");
 });
 
 test("a member who has lost the passkey begins a recovery in the same browser", async (t) => {

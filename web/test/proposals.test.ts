@@ -277,3 +277,22 @@ test("a result says how many took part, and that nothing was decided", async (t)
   await tab.see("0 of 2 members took part");
   await tab.see("Nothing is decided");
 });
+
+test("a long list of new ids is counted, and shown a page at a time", async (t) => {
+  const members = crowd(60);
+  const own = await annsOwn(members);
+  const rows = members.flatMap(([id, address]) => [address, `new-${id}`]);
+  const tab = await asAnn(t, await propose(own, "rename", ...rows));
+  await says(tab, /New ids: 60\./);
+  await omits(tab, /changes no member's row/);
+  const shown = (await tab.page.locator("main").innerText()).match(/Rename member/g)?.length ?? 0;
+  assert.ok(shown > 0 && shown < 60, `${shown}`);
+});
+
+test("the closing of a ballot that has been withdrawn cannot be approved", async (t) => {
+  const own = await annsOwn(crowd(2));
+  await own.run("ballot open", "--id", "moot", "Sure?");
+  const route = await propose(own, "ballot close", "--id", "moot");
+  await own.run("ballot withdraw", "--id", "moot");
+  await says(await asAnn(t, route), /an approval would do nothing/);
+});

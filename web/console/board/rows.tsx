@@ -18,7 +18,7 @@ import { count } from "../format.ts";
 import { SETTLED, useLoad } from "../node.ts";
 import { AccountLink, Badge, Card, Coins, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { moneyColumns } from "../parts/statement.tsx";
-import { type Column, PagedTable, Pager, Table } from "../parts/table.tsx";
+import { type Column, Paged, PagedTable, Pager, Table } from "../parts/table.tsx";
 import { Consequences } from "./consequences.tsx";
 import { change } from "./words.ts";
 
@@ -367,7 +367,9 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
             <>
               {others.length > 0 && (
                 <Notice tone="warn">
-                  <Text>{others.map(change).join(" ")}</Text>
+                  <Paged items={others} size={ROWS_PER_PAGE} empty="">
+                    {(page) => <Text>{page.map(change).join(" ")}</Text>}
+                  </Paged>
                 </Notice>
               )}
               <Consequences board={board} changes={changes} />
@@ -375,10 +377,13 @@ export function ChangedRows({ board, action }: { board: Board; action: RegisterA
                 Joining: {count(rows.filter((row) => !row.before).length)}. Leaving:{" "}
                 {count(rows.filter((row) => !row.after).length)}. New addresses:{" "}
                 {count(rows.filter(isMoved).length)}. New ids:{" "}
-                {count(rows.filter(isRenamed).length)}. The shares of these members go from{" "}
-                {count(total(rows, "before"))} to {count(total(rows, "after"))}.
+                {count(
+                  rows.filter(isRenamed).length + changes.filter((it) => "Rename" in it).length,
+                )}
+                . The shares of these members go from {count(total(rows, "before"))} to{" "}
+                {count(total(rows, "after"))}.
               </p>
-              <ChangeTable rows={rows} />
+              {(rows.length > 0 || others.length === 0) && <ChangeTable rows={rows} />}
             </>
           );
         }}

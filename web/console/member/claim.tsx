@@ -9,7 +9,7 @@ import {
   type Treasury,
 } from "../../client/index.ts";
 import { COOPERATIVE, duration, moment, READERS, shorten } from "../format.ts";
-import { dropInvitations, holdPass, useSignedIn } from "../gateway.ts";
+import { dropInvitations, holdPass, useLatestKey, useSignedIn } from "../gateway.ts";
 import { confirmed, LIVE, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { Card, Coins, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { looksLikeAddress, MemberSearch } from "../parts/search.tsx";
@@ -121,7 +121,12 @@ export function ClaimPage({ link }: { link: string }) {
     await holdPass(invitation.account, invitation.oneTimeKey, invitation.invited);
     return invitation;
   };
-  const { value, error } = useLoad(read, [link], SETTLED);
+  const { value, error, reload } = useLoad(read, [link], SETTLED);
+  // The link's key is at hand, so its pass is signed again when it has ended.
+  const hasNoPass = useLatestKey() === undefined;
+  useEffect(() => {
+    if (COOPERATIVE && value && hasNoPass) reload();
+  }, [hasNoPass]);
   return (
     <>
       <Heading title="Welcome" />
@@ -134,12 +139,14 @@ export function ClaimPage({ link }: { link: string }) {
 /** `lost` is a key of this browser's whose passkey is gone. */
 function NewDevice(props: { treasury: Address; account: Address; id: string; lost?: string }) {
   const { treasury, account, id, lost } = props;
-  const usable = () => madeFor(account).filter(({ key }) => key !== lost);
+  const usable = () =>
+    madeFor(account).filter(({ key, wasUsed, isLocal }) => key !== lost && (!wasUsed || isLocal));
   const [all, setAll] = useState(usable);
   // A gateway tells a new device nothing until one of its keys is the account's.
   const mayAsk = useSignedIn() === account || !COOPERATIVE;
+  const latest = useLatestKey();
   const load = async () => (mayAsk ? confirmed.accountKeys(account) : undefined);
-  const keys = useLoad(load, [account, `${mayAsk}`], LIVE);
+  const keys = useLoad(load, [account, `${mayAsk}`, latest], LIVE);
   const found = keys.value;
   const ours = all.find(({ key }) => found?.keys.includes(key));
   useEffect(() => {
@@ -156,7 +163,14 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
   const signedIn = useMembership()?.key;
   if (!found && !COOPERATIVE) return <Loaded from={keys}>{() => null}</Loaded>;
   const made =
-    replacing ?? all.find(({ key }) => key !== signedIn && !found?.former_keys?.includes(key));
+    replacing ??
+    all.find(
+      ({ key, wasUsed }) => !wasUsed && key !== signedIn && !found?.former_keys?.includes(key),
+    );
+  // All that a gateway says of a key that does not work is why it refuses that key's pass.
+  const isAsked = mayAsk && (!COOPERATIVE || latest === made?.key);
+  const refusal = isAsked ? keys.error : undefined;
+  const isApproved = !!replacing || !!refusal?.includes("has approved");
   if (!made) {
     return (
       <Card title={`Member ${id}`}>
@@ -172,7 +186,7 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
       <Card title="If you still have your other device">
         <p>
           This device is set up for member <Text>{id}</Text>. Scan this with the other one, and
-          approve. This page then goes on by itself.
+          approve. {isAsked ? "This page then goes on by itself." : "Then press the button below."}
         </p>
         <SharedLink
           route={routes.addKey(account, made.key)}
@@ -184,8 +198,8 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
           <Notice tone="good">
             The board has approved this key. Open this page again after {moment(replacing.due)}.
           </Notice>
-        ) : keys.error?.includes("has approved") ? (
-          <Notice tone="good">{sentence(keys.error)}</Notice>
+        ) : isApproved ? (
+          <Notice tone="good">{sentence(refusal ?? "")}</Notice>
         ) : found?.has_objected ? (
           <Notice tone="warn">
             One of this account's devices has stopped the cooperative from replacing its keys, and
@@ -199,15 +213,16 @@ function NewDevice(props: { treasury: Address; account: Address; id: string; los
             after they have approved it.
           </p>
         )}
+        {refusal?.includes("does not open") && <p class="soft">It has not been approved yet.</p>}
         <p class="mono">{made.key}</p>
         <Copy text={made.key}>Copy the key</Copy>
       </Card>
-      {!mayAsk && "account" in made && (
+      {!isAsked && "account" in made && (
         <Act work={async () => holdPass(account, await unlock(made))}>
           See whether it has been approved
         </Act>
       )}
-      {!replacing && <Act work={make}>Start again with a new passkey</Act>}
+      {!isApproved && <Act work={make}>Start again with a new passkey</Act>}
     </>
   );
 }

@@ -32,13 +32,14 @@ export const useMembership = (): Membership | null => useWatched(current);
 
 export function signIn(membership: Membership): void {
   // Someone else's stays pending, since a key that is in this browser alone has no other record.
-  if (current.value) note(current.value);
+  if (current.value) note({ ...current.value, wasUsed: true });
   keep(MEMBER, JSON.stringify(membership));
-  note(membership);
+  note({ ...membership, wasUsed: true });
   current.value = membership;
 }
 
 export function signOut(): void {
+  if (current.value) note({ ...current.value, wasUsed: true });
   keep(MEMBER, null);
   dropPasses();
   current.value = null;

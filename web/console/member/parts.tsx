@@ -108,17 +108,24 @@ export async function signInWithPasskey(): Promise<void> {
   }));
   const points = keys.flatMap((key) => (key instanceof PointKey ? [key.successor] : []));
   const own = points.map((point) => selfSigning({ account, treasury, passkey }, point));
+  let [approval, doubt]: (Refused | undefined)[] = [];
+  // A gateway answers only the one of them that is the account's, and tells each other why not.
+  const keysBy = async (signers: SigningKey[]): Promise<Address[]> => {
+    for (const key of signers.length ? signers : [null]) {
+      dropPasses();
+      if (key) await holdPass(account, key);
+      try {
+        return (await confirmed.accountKeys(account)).keys;
+      } catch (error) {
+        if (!(error instanceof Refused)) throw error;
+        if (error.code !== "denied") doubt = error;
+        else if (error.message.includes("has approved")) approval = error;
+      }
+    }
+    return [];
+  };
   const find = async (signers: SigningKey[]) => {
-    dropPasses();
-    // A gateway answers only the one of them that is the account's.
-    for (const key of signers) await holdPass(account, key);
-    const held = await confirmed.accountKeys(account).then(
-      (found) => found.keys,
-      (error): Address[] => {
-        if (error instanceof Refused && error.code === "denied") return [];
-        throw error;
-      },
-    );
+    const held = await keysBy(signers);
     // A derived key comes first, so that a move which was cut short is finished.
     return [...derived, ...made, ...own].find(({ key }) => held.includes(key));
   };
@@ -128,8 +135,12 @@ export async function signInWithPasskey(): Promise<void> {
     (await find(keys)) ?? (mayAskAgain ? await find([selfSigner(passkey, points)]) : null);
   if (!membership) {
     dropPasses();
-    throw new Error(
-      "that passkey does not open your account here. Add this device from one that does, or ask the cooperative for a new key",
+    throw (
+      approval ??
+      doubt ??
+      new Error(
+        "that passkey does not open your account here. Add this device from one that does, or ask the cooperative for a new key",
+      )
     );
   }
   signIn(membership);
@@ -145,6 +156,11 @@ export function ForMember({ children }: { children: (member: Membership) => Chil
 
 export function SignIn() {
   const member = useMembership();
+  // The member may have made a new passkey here, in place of one that is lost.
+  const isSure = () =>
+    !!member &&
+    (member.isLocal ||
+      madeFor(member.account).every((it) => it.wasUsed || it.passkey === member.passkey));
   return (
     <Card title="Sign in">
       <p>
@@ -152,7 +168,7 @@ export function SignIn() {
           ? "Only you may see your account, so confirm that it is you. That lasts a quarter of an hour."
           : "If you have set up your account, use your passkey. Otherwise open the link that the cooperative sent you."}
       </p>
-      <Act primary work={() => (member ? confirmMember() : signInWithPasskey())}>
+      <Act primary work={() => (isSure() ? confirmMember() : signInWithPasskey())}>
         Sign in with your passkey
       </Act>
       {member ? (

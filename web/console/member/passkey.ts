@@ -46,6 +46,8 @@ export interface Membership {
   isLocal: boolean;
   /** The passkey's public key, if it signs for itself. */
   signsAs?: Hex;
+  /** Whether it has been the account's key. Such a key is never offered as a new one. */
+  wasUsed?: boolean;
 }
 
 export const hasSelfSigning = async () => (await confirmed.chain()).rules >= 6;

@@ -73,7 +73,7 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: DetailedBall
               {counted(ballot.members, "member")}, with {counted(ballot.total_shares, "share")}
             </Fact>
             <Fact name="Weights">
-              {weights(ballot.rules)}, by the register as it was when the ballot was proposed
+              {weights(ballot.rules)}, by the register as it was on the ballot's record date
             </Fact>
             {ballot.rules.seats > 1 && <Fact name="Seats">{ballot.rules.seats}</Fact>}
             <Fact name="Quorum">{quorum(ballot.rules)}</Fact>

@@ -15,7 +15,7 @@ import {
 } from "../../client/index.ts";
 import { terms as inWords } from "../board/words.ts";
 import { CURRENCY, coins, count, moment } from "../format.ts";
-import { SETTLED, useChain, useLoad } from "../node.ts";
+import { SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import {
   AccountLink,
   BlockLink,
@@ -221,7 +221,7 @@ function Paid(props: Props) {
       props.treasury.particulars(order.id),
       bank && byBank > 0n ? props.treasury.pot({ Bank: bank.seal }) : null,
     ]);
-  const about = useLoad(load, [order.id], SETTLED);
+  const about = useLoad(load, [order.id], byBank > 0n ? SLOW : SETTLED);
   if (!about.value) return <Loaded from={about}>{() => null}</Loaded>;
   const [title, particulars, pot] = about.value;
   const { withheld = "0", retained = "0" } = particulars ?? {};
@@ -241,8 +241,8 @@ function Paid(props: Props) {
       </p>
       <p class="soft">
         It began in block <BlockLink height={height} /> on {moment(time_ms)}, and paid by the
-        register as it was when it was proposed
-        {particulars && `, on ${moment(particulars.record_ms)}`}.
+        register as it was on its record date
+        {particulars && `, ${moment(particulars.record_ms)}`}.
       </p>
       <div class="figures">
         {Object.entries({

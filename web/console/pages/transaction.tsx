@@ -174,6 +174,14 @@ function Details({ info, cancelled }: Props) {
             </Fact>
           )}
           <Returned info={info} action={action} />
+          {failure &&
+            !UNPAID.includes(failure.code) &&
+            action?.type === "call" &&
+            action.tokens && (
+              <Fact name="Tokens returned">
+                <Coins {...action.tokens} />, which was attached
+              </Fact>
+            )}
           {failure?.winner && (
             <Fact name="Nonce used by">
               <TransactionLink id={failure.winner} whole />

@@ -78,9 +78,7 @@ export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
   if (!row) {
     return (
       <p class="soft">
-        {terms
-          ? "Not a member on its record date, when this dividend was proposed."
-          : "Not in this list."}
+        {terms ? "Not a member on this dividend's record date." : "Not in this list."}
       </p>
     );
   }

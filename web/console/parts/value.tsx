@@ -1,4 +1,5 @@
-// A contract's arguments, result or event, with its amounts in coins.
+// A contract's arguments, result or event, with its amounts in whole units. An interface does not say
+// whether one is of coins or of a token, so none is named.
 
 import { heldBy, type Json, type Type } from "../../client/index.ts";
 import { coins } from "../format.ts";
@@ -9,7 +10,7 @@ import { Text } from "./basics.tsx";
 const MAX_CHARACTERS = 20_000;
 
 function inCoins(type: Type | undefined, value: Json, decimals: number): Json {
-  if (type === "amount" && typeof value === "string") return `${coins(value, decimals)} coins`;
+  if (type === "amount" && typeof value === "string") return coins(value, decimals);
   if (typeof type !== "object" || "fixed_bytes" in type || value === null) return value;
   if ("option" in type) return inCoins(heldBy(type), value, decimals);
   if (typeof value !== "object") return value;

@@ -366,15 +366,15 @@ export function Vote(props: Props) {
   ) : held?.address === voter && !loaded.value?.isRetired ? (
     <>
       <Notice tone="warn">
-        No voter has the address <AccountLink address={voter} />. Only those who were members when
-        the ballot was proposed vote.
+        No voter has the address <AccountLink address={voter} />. Only those who were members on the
+        ballot's record date vote.
       </Notice>
       <WhoseKey treasury={treasury} ballot={ballot.id} held={held} />
     </>
   ) : (
     <Notice tone="warn">
-      The key <AccountLink address={voter} /> has no vote here. Only those who were members when the
-      ballot was proposed vote, and a key that has been replaced does not.{" "}
+      The key <AccountLink address={voter} /> has no vote here. Only those who were members on the
+      ballot's record date vote, and a key that has been replaced does not.{" "}
       {loaded.value?.isRetired && (
         <strong>This one has been replaced by a new one, so use that.</strong>
       )}
