@@ -28,9 +28,10 @@ const coop = await SmallCoop.create(net, [
   "ida",
   "jo",
   "kim",
+  "max",
   "lou",
 ]);
-await coop.run("dividend", "--id", "spring", "120");
+await coop.run("dividend", "--id", "spring", "130");
 await Promise.all([
   coop.run("bank offer", "--currency", "EUR"),
   coop.run("ballot open", "--id", "agm", "Buy the bakery?"),
@@ -190,14 +191,16 @@ test("a device that loses its key soon after its claim says so", async (t) => {
   await device.page.getByText("This device can no longer use the account.").waitFor();
 });
 
-for (const [id, signsOut] of [
-  ["ida", true],
-  ["jo", false],
+for (const [id, signsOut, delay] of [
+  ["ida", true, "1h"],
+  ["jo", false, "1h"],
+  ["max", false, "1s"],
 ] as const) {
-  test(`a member who has lost their passkey and is signed ${signsOut ? "out" : "in"} gets a new key`, async (t) => {
+  const who = `a member who has lost their passkey and is signed ${signsOut ? "out" : "in"}`;
+  test(`${who} gets a new key that works after ${delay}`, async (t) => {
     const [url, { link, account }] = await Promise.all([
       site(t),
-      coop.invite(id, "--delay", "12s"),
+      coop.invite(id, "--delay", delay),
     ]);
     const device = await phone(t, browser, url, signsOut);
     const { page, tools, authenticator, press, see, miss } = device;
@@ -223,6 +226,12 @@ for (const [id, signsOut] of [
     await see("Then press the button below.");
 
     await coop.run("replace-key", id, key);
+    if (delay === "1s") {
+      await until(async () => (await net.client.accountKeys(account)).keys.includes(key));
+      await device.open("member");
+      await press("Sign in with your passkey");
+      return see("From the cooperative");
+    }
     await press("See whether it has been approved");
     await see(/has approved this key, and it will work from \d{4}-/);
     await miss("Start again");
@@ -232,9 +241,6 @@ for (const [id, signsOut] of [
     await endPasses();
     await press("Sign in with your passkey");
     await see("has approved this key");
-    await until(async () => (await net.client.accountKeys(account)).keys.includes(key));
-    await press("Sign in with your passkey");
-    await see("Your money");
   });
 }
 
@@ -264,7 +270,7 @@ test("a page that rests asks seldom, and catches up at a touch", async (t) => {
   await setTimeout(8_000);
   assert.equal(views(), before);
   assert.ok(device.sent.length - all <= 3, `${device.sent.slice(all)}`);
-  await device.page.getByText("Your money").click();
+  await device.page.getByRole("heading", { name: "Your money" }).click();
   await until(async () => views() > before);
 });
 

@@ -1,8 +1,8 @@
-"""A network that is set up with `init` and `genesis join` gives every account to a stranger, and to any login.
+"""A network that is set up with `init` and `genesis join` gives every account to a stranger and to any login.
 
-The operator has the usual umask of 022, and runs no further command. A stranger's node that knows the genesis dials the
-producer and copies the chain. Another login of the machine reads the home, a backup and the continuous backup. With
---control the operator runs `peers admit`, and has a umask of 077.
+The operator has the usual umask of 022, and runs no further command. A stranger's node that knows the genesis
+dials the producer and copies the chain. Another login of the machine reads the home, a backup and the
+continuous backup. With --control the operator runs `peers admit`, and has a umask of 077.
 """
 
 import os
@@ -32,7 +32,9 @@ wait_for((net.dir / "continuous").exists)
 
 wrong = ["a stranger's node"] * until(lambda: net.height(1) > 0, 3)
 for name in ("node0", "backup", "continuous"):
-    listed = subprocess.run(["ls", net.dir / name], capture_output=True, user=20003, group=20003, extra_groups=[])
+    listed = subprocess.run(
+        ["ls", net.dir / name], capture_output=True, user=20003, group=20003, extra_groups=[]
+    )
     wrong += [f"another login in {name}"] * (listed.returncode == 0)
 say(net.states())
 
