@@ -6,7 +6,7 @@
 
 import { type Address, type Hex, type Invited, PASS_MS, type SigningKey } from "../client/index.ts";
 import { COOPERATIVE } from "./format.ts";
-import { node } from "./node.ts";
+import { confirmed, node, reader } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
 const PASSES = "marrowgate.passes";
@@ -43,16 +43,30 @@ if (COOPERATIVE) {
   setInterval(() => use(passes.value), LOOK_MS);
 }
 
+async function sign(account: Address, key: SigningKey, invited?: Invited): Promise<Held> {
+  const [signed, text] = [Date.now(), await node.signPass(key, account, invited)];
+  return { account, key: key.address, text, isInvitation: !!invited, signed };
+}
+
 /** At a gateway, signs a pass for `account`, in place of any for another account. */
 export async function holdPass(account: Address, key: SigningKey, invited?: Invited) {
   if (!COOPERATIVE) return;
-  const [signed, text] = [Date.now(), await node.signPass(key, account, invited)];
-  const others = passes.value.filter((it) => it.account === account && it.key !== key.address);
-  const own = { account, key: key.address, text, isInvitation: !!invited, signed };
+  const own = await sign(account, key, invited);
+  const others = passes.value.filter((it) => it.account === account && it.key !== own.key);
   use([own, ...others].slice(0, MAX_PASSES));
 }
 
-/** The same, unless that would ask the member for a pass which they do not need yet. */
+/** The account's keys. A gateway refuses unless `key` is among them, and only then is its pass held. */
+export async function keysShownTo(account: Address, key: SigningKey): Promise<Address[]> {
+  if (!COOPERATIVE) return (await confirmed.accountKeys(account)).keys;
+  const [own, trial] = [await sign(account, key), reader().at("confirmed")];
+  trial.showPasses([own.text]);
+  const { keys } = await trial.accountKeys(account);
+  use([own]);
+  return keys;
+}
+
+/** As `holdPass`, unless that would ask the member for a pass which they do not need yet. */
 export async function renewPass(account: Address, key: SigningKey) {
   const isAmple = (it: Held) =>
     it.key === key.address && Date.now() - it.signed < PASS_MS - AMPLE_MS;

@@ -17,7 +17,8 @@ import { useWatched, Watched } from "./storage.ts";
 const url = new URL(".", location.href).href;
 
 /** Reads give up soon and may be stale, because the page says so and asks again. */
-export const node = new Client(url, { patienceMs: 1_000, allowStale: true });
+export const reader = () => new Client(url, { patienceMs: 1_000, allowStale: true });
+export const node = reader();
 /** For what is in motion. Money and results are read from `node`, where they are final. */
 export const confirmed = node.at("confirmed");
 /** Sending sits out a restart of the node. */

@@ -11,7 +11,7 @@ import {
   Treasury,
 } from "../../client/index.ts";
 import { COOPERATIVE } from "../format.ts";
-import { dropPasses, holdPass, useMayRead } from "../gateway.ts";
+import { dropPasses, keysShownTo, useMayRead } from "../gateway.ts";
 import { confirmed, node, SETTLED, useLoad } from "../node.ts";
 import { Card, Notice, Reason } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
@@ -111,18 +111,16 @@ export async function signInWithPasskey(): Promise<void> {
   let [approval, doubt]: (Refused | undefined)[] = [];
   // A gateway answers only the one of them that is the account's, and tells each other why not.
   const keysBy = async (signers: SigningKey[]): Promise<Address[]> => {
-    for (const key of signers.length ? signers : [null]) {
-      dropPasses();
-      if (key) await holdPass(account, key);
+    for (const key of signers) {
       try {
-        return (await confirmed.accountKeys(account)).keys;
+        return await keysShownTo(account, key);
       } catch (error) {
         if (!(error instanceof Refused)) throw error;
         if (error.code !== "denied") doubt = error;
         else if (error.message.includes("has approved")) approval = error;
       }
     }
-    return [];
+    return COOPERATIVE || signers.length ? [] : (await confirmed.accountKeys(account)).keys;
   };
   const find = async (signers: SigningKey[]) => {
     const held = await keysBy(signers);
