@@ -147,9 +147,19 @@ impl Transport {
     }
 
     async fn gossip_addresses(&self, file: PathBuf) {
+        let mut reported = Vec::new();
         loop {
             tokio::time::sleep(GOSSIP_INTERVAL).await;
             self.drop_unadmitted();
+            let leavers = self.admitted_leavers();
+            for key in leavers.iter().filter(|key| !reported.contains(*key)) {
+                tracing::warn!(
+                    %key,
+                    "a former producer is listed in peers.admit, and can still copy the chain. Unless it is to \
+                     follow, take it off that list and start this node again"
+                );
+            }
+            reported = leavers;
             let news = self.addresses.lock().take_news();
             if news.is_empty() {
                 continue;

@@ -275,7 +275,9 @@ impl Home {
     pub fn settings(&self) -> Result<Settings, HomeError> {
         let path = self.settings_file();
         let text = fs::read_to_string(&path).map_err(missing_or_at(&path))?;
-        toml::from_str(&text).map_err(invalid(&path))
+        let advice = "A setting such as `chain.archive` is written as `archive`, under the heading [chain] that the \
+                      file already has. No heading may be there twice";
+        toml::from_str(&text).map_err(|error| invalid(&path)(format!("{error}{advice}")))
     }
 
     /// Replaces the settings file.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Proposal, READY_MS, State};
-use marrowgate_store::{load_handovers, save_handovers};
+use marrowgate_store::{Version, load_handovers, save_handovers};
 use marrowgate_types::{
     Action, Body, COUNTED_NONCES, Certificate, Change, ChangeStep, Committee, Committees,
     Conditions, Decision, Handover, Hash, Height, Lineage, Nonce, Round, Transaction, encode,
@@ -155,6 +155,14 @@ impl Succession {
 
     pub(crate) fn all(&self) -> &[Arc<Handover>] {
         &self.handovers
+    }
+
+    /// Whether a known change has closed the chain to the releases that cannot read a compressed state.
+    pub(crate) fn allows_squeezing(&self) -> bool {
+        self.handovers.iter().any(|it| match it.decision.change {
+            Change::Rules { rules, .. } => Version::of(rules) >= Version::SQUEEZED,
+            _ => it.restart().is_some(),
+        })
     }
 
     /// The epoch in which this node got its seat, if that was during this run. It has then never voted.

@@ -88,7 +88,8 @@ impl fmt::Display for Sign {
             }
             Self::MarkGone => {
                 "the mark of this producer's votes is gone from its folder of marks, so its data may \
-                 be a snapshot (always give --marks the same folder, on a volume that lasts)"
+                 be a snapshot (if only the folder has changed, as it does under systemd, move the files of the \
+                 old one into it and start again)"
             }
             Self::BehindBackup => {
                 "this node's continuous backup holds later final blocks than its data (`marrowgate \

@@ -441,6 +441,7 @@ impl Writer<'_> {
             self.blocks.log().require(versions.max().unwrap_or_default())?;
             self.blocks.doubt_above(merged.sources[0].last())?;
         }
+        self.blocks.log().version().let_squeeze(&self.states);
         forget::change(&**disk, |_| self.plan.still_forgotten())?;
         merged.segments().try_for_each(|segment| self.segment(segment))?;
         if let Some((base, tip)) = base.as_ref().zip(merged.tip.as_ref()) {

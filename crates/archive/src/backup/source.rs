@@ -6,7 +6,9 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, Overlay};
 use marrowgate_state::Store;
 use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LogError, intact};
-use marrowgate_types::{Certificate, Claim, Committee, Committees, Hash, Height, Lineage, Ranges};
+use marrowgate_types::{
+    Certificate, Claim, Committee, Committees, Hash, Height, Lineage, Phase, Ranges,
+};
 
 use super::succession::Succession;
 use super::{Flaw, Setup};
@@ -164,7 +166,9 @@ impl Source {
         self.judge_by(self.succession.up_to(&self.setup, base.round.epoch()));
         let proof = (self.blocks.log().oldest().0..=last.0).rev().find_map(|height| {
             let entry = self.blocks.log().entry(Height(height)).ok()??;
-            self.blocks.log().final_certificate(entry).ok()?
+            // An unpacked backup has most final certificates only in their blocks' confirmations.
+            let certificate = self.blocks.log().certificate(entry).ok()?;
+            certificate.filter(|it| it.phase == Phase::Finalize && self.setup.proves_final(it))
         });
         self.claimed.1.extend(proof);
         self.judge_by(self.succession.clone());

@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use marrowgate_client::Client;
-use marrowgate_client::api::{ErrorCode, Holdings, Status};
+use marrowgate_client::api::{ErrorCode, Holdings, Level, Status};
 use marrowgate_node::{
     Contents, Full, Home, HomeError, Manifest, Remote, Seal, Verified, read_genesis,
 };
-use marrowgate_types::{Committee, Height, Ranges};
+use marrowgate_types::{Address, Committee, Height, Ranges};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -128,10 +128,12 @@ pub(super) fn keys_needed(committee: &Committee, json: &mut Value) -> String {
     let seats = committee.names().iter().zip(committee.keys());
     json["producers"] = seats.map(|(name, key)| json!({ "name": name, "key": key })).collect();
     json["final_quorum"] = quorum.into();
+    json["timeline"] = committee.timeline().to_string().into();
     format!(
-        "Its producers are {}. A chain that goes on from it is never final unless {quorum} of them still \
+        "Its timeline is {}, and its producers are {}. A chain that goes on from it is never final unless {quorum} of them still \
          have their keys. If too many have left since, use a later backup, or leave them out \
          by `marrowgate chain restart`.",
+        committee.timeline(),
         printable(&committee.names().join(", ")),
     )
 }
@@ -223,7 +225,7 @@ async fn status_at(url: &str, home: &Home, global: &Global) -> anyhow::Result<St
 }
 
 /// The final height of the home's node, if it runs, and whether it is current. One that runs must hold
-/// what is final now, by its own word or by that of the node that the command line names.
+/// what is [final now](final_now).
 async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Option<Height>, bool)> {
     let own = || async { status_at(&own_url(home)?, home, global).await };
     let mut status = match own().await {
@@ -241,30 +243,59 @@ async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Option<Height
             Err(error) => return Err(error.into()),
         },
     };
-    let named = match global.api_is_typed {
-        true => Some(status_at(global.url(), home, global).await?),
-        false => None,
-    };
-    // A node that serves nothing yet does not know how far the chain has come.
-    let due = named.and_then(|it| it.r#final).map(|it| it.height);
+    let (due, is_current) = final_now(home, global, &status).await?;
     let began = Instant::now();
-    while due.map_or(status.stale, |due| status.final_height < due) {
-        anyhow::ensure!(
-            began.elapsed() < CATCH_UP_PATIENCE,
-            "the node has yet to catch up, so a backup would lack any final block after {}. Wait until \
-             it is ready, or back up another node. If the chain has halted, name a producer with --api. \
-             With --partial it holds only what is on this disk",
-            status.final_height
-        );
+    while status.final_height < due {
+        anyhow::ensure!(began.elapsed() < CATCH_UP_PATIENCE, behind(&status));
         tokio::time::sleep(POLL).await;
         status = own().await?;
     }
-    Ok((Some(status.final_height), !status.stale))
+    Ok((Some(status.final_height), is_current))
+}
+
+/// The last final block by the word of the node that the command line names, or else of the home's `own`. It also
+/// says whether that word is newer than this command. In a halt none is, and a named producer's must do.
+async fn final_now(home: &Home, global: &Global, own: &Status) -> anyhow::Result<(Height, bool)> {
+    let url = source_url(home, global)?;
+    let theirs = status_at(&url, home, global).await?;
+    anyhow::ensure!(
+        theirs.timeline == own.timeline,
+        "this home's node is on timeline {}, and {url} is on {}, so a backup could lack final blocks. One of them has \
+         yet to run `marrowgate chain restart join`. With --partial it holds only what is on this disk",
+        own.timeline,
+        theirs.timeline
+    );
+    let is_named_producer = global.api_is_typed && theirs.producer.is_some();
+    let patience =
+        if is_named_producer && theirs.stale { Duration::ZERO } else { CATCH_UP_PATIENCE };
+    // A client takes no answer that is older than itself, so any read of the final state will do.
+    let client = global.client_of(&url)?.with_patience(patience).at(Level::Final);
+    match client.account(Address([0; 32])).await {
+        Ok(account) => Ok((account.height, true)),
+        Err(error) => {
+            // A node that serves nothing yet does not know how far the chain has come.
+            let last = status_at(&url, home, global).await?.r#final.filter(|_| is_named_producer);
+            last.map(|it| (it.height, false)).ok_or(anyhow::Error::from(error).context(behind(own)))
+        }
+    }
+}
+
+fn behind(status: &Status) -> String {
+    format!(
+        "the node has yet to catch up, so a backup would lack any final block after {}. Wait until \
+         it is ready, or back up another node. If the chain has halted, name a producer with --api. \
+         With --partial it holds only what is on this disk",
+        status.final_height
+    )
+}
+
+fn source_url(home: &Home, global: &Global) -> anyhow::Result<String> {
+    if global.api_is_typed { Ok(global.url().to_owned()) } else { own_url(home) }
 }
 
 /// The node that the command line names, or else the home's own.
 async fn reach(home: &Home, global: &Global) -> anyhow::Result<Client> {
-    let url = if global.api_is_typed { global.url().to_owned() } else { own_url(home)? };
+    let url = source_url(home, global)?;
     status_at(&url, home, global).await?;
     let client = global.client_of(&url)?;
     // A final block is the same however far behind the node is.

@@ -10,6 +10,7 @@ pub(crate) mod continuous;
 mod objects;
 mod place;
 mod restore;
+mod scratch;
 mod snapshot;
 
 use std::os::unix::fs::MetadataExt;

@@ -12,11 +12,11 @@ use marrowgate_archive::backup::{Flaw, Setup, Source};
 use marrowgate_disk::{FsDisk, if_found, is_folder, replace_file};
 use marrowgate_store::{BadManifest, BlockLog, Contents, FileHash, Manifest, StoreError};
 use marrowgate_types::{Genesis, Hash};
-use tempfile::TempDir;
 
 use super::continuous::catalog::{self, MANIFESTS};
 use super::continuous::fetch::Fetch;
 use super::objects::{Objects, is_url};
+use super::scratch::Scratch;
 use super::{BackupError, Result, UNFINISHED_MARK, at, snapshot};
 use crate::{DISK_FORMAT, HomeError, read_genesis, write_genesis};
 
@@ -112,7 +112,7 @@ pub(super) struct Place {
     /// Whether it was made with a manifest. Only a backup has the genesis among its data.
     needs_manifest: bool,
     /// A continuous backup, and the scratch folder that is its `data`.
-    continuous: Option<(Objects, TempDir)>,
+    continuous: Option<(Objects, Scratch)>,
 }
 
 impl Place {
@@ -124,7 +124,7 @@ impl Place {
             return Self::open_copy(path);
         }
         let objects = Objects::open(path)?;
-        let unpacked = TempDir::with_prefix_in("unpacked-backup-", scratch)
+        let unpacked = Scratch::new_in(scratch)
             .map_err(|error| BackupError::Scratch(scratch.into(), error.to_string()))?;
         crate::home::close_to_other_users(unpacked.path());
         let data = unpacked.path().into();

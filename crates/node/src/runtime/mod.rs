@@ -333,6 +333,7 @@ impl Parts<'_> {
         let recall = |needs| marrowgate_http::Input::Event(Event::Recall(needs));
         Origin {
             genesis: self.config.genesis.clone(),
+            lineage: self.config.lineage.clone(),
             chain_data: self.home.chain_data(),
             blocks: replica.block_store(),
             views,

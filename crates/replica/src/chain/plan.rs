@@ -2,17 +2,10 @@
 
 use marrowgate_disk::Disk;
 use marrowgate_state::Store;
-use marrowgate_store::{Checkpoint, CheckpointList, Version, intact};
-use marrowgate_types::{Height, Rules};
+use marrowgate_store::{Checkpoint, CheckpointList, intact};
+use marrowgate_types::Height;
 
 use crate::{BlockStore, Halt, Tip};
-
-/// Lets `store` squeeze its buckets if a release that cannot read those would refuse a home of `version`.
-pub(super) fn squeeze_if_closed(store: &Store, version: Version) {
-    if version >= Version::of(Rules::SIXTH) {
-        store.squeeze_from_now();
-    }
-}
 
 /// Everything that one checkpoint job needs.
 #[derive(Debug)]
@@ -36,7 +29,7 @@ impl Plan {
     ) -> Result<CheckpointList, Halt> {
         let Self { mut manifest, finalized, confirmed, side_segment, leased } = self;
         let log = blocks.log();
-        squeeze_if_closed(store, log.version());
+        log.version().let_squeeze(store);
         let tips = finalized.iter().chain(&confirmed);
         store.checkpoint(&tips.map(|tip| tip.state.tree()).collect::<Vec<_>>())?;
         log.roll()?;

@@ -77,10 +77,18 @@ fn unread() -> Halt {
     DiskError::io("data/chain")(std::io::Error::other(why)).into()
 }
 
+/// Why a disk is recovered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Run,
+    Inspect,
+}
+
 pub(crate) fn recover(
     disk: &Arc<dyn Disk>,
     config: &Config,
     reads: &mut Reads,
+    purpose: Purpose,
 ) -> Result<Recovered, Halt> {
     let Config { genesis, settings, pack_bytes, .. } = config;
     let saved = CheckpointList::load(&**disk, genesis)?;
@@ -109,7 +117,7 @@ pub(crate) fn recover(
     };
     let ledger = &Ledger::under(genesis, Store::new(disk.clone(), options)?, config.rules);
     let named = genesis.rules.map_or(log.version(), Version::of);
-    super::plan::squeeze_if_closed(ledger.store(), named.max(log.version()));
+    named.max(log.version()).let_squeeze(ledger.store());
     reads.check()?;
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());
@@ -120,7 +128,10 @@ pub(crate) fn recover(
     ledger.store().take_damage();
     reads.follow(&chain, config);
     reads.check()?;
-    chain.confirmed().state.tree().warm_up_aside();
+    // That thread keeps the store and its cache alive, so a command that only looks at the disk starts none.
+    if purpose == Purpose::Run {
+        chain.confirmed().state.tree().warm_up_aside();
+    }
     // A replay that ends at a gap is of no use, and would prune what is left of the checkpoint.
     let mut between = chain.confirmed().block.height.0 + 1
         ..=last_saved.as_ref().map_or(0, |it| it.block.height.0);

@@ -60,6 +60,8 @@ pub(crate) struct Producer {
     turn: Option<Turn>,
     /// The hindrance at the last pass, and the uptime at which to report it if it lasts.
     hindered: Option<(Hindrance, u64)>,
+    /// Its confirmed height at the last pass.
+    height: Height,
 }
 
 /// The rest of the node, as far as a producer may see it.
@@ -181,6 +183,7 @@ impl Producer {
             told: Default::default(),
             turn: None,
             hindered: None,
+            height: Height::ZERO,
         })
     }
 
@@ -348,6 +351,11 @@ impl Producer {
         let actions = self.consensus.poll(now, &around.chain.tree);
         self.stalled_ms = self.consensus.is_stalled().then(|| self.stalled_ms.unwrap_or(uptime_ms));
         let patience_ms = LEAST_PATIENCE_MS.max(PATIENT_SLOTS * params.block_time_ms);
+        // One that is running a follower's blocks needs no operator.
+        let height = around.chain.confirmed().block.height;
+        if std::mem::replace(&mut self.height, height) < height {
+            self.hindered.take_if(|(it, _)| matches!(it, Hindrance::LaterBlock { .. }));
+        }
         self.report_hindrance(committee, uptime_ms, patience_ms);
         let wait_ms = self.consensus.deadline().ms_since(now).max(1);
         around.io.reached(uptime_ms.saturating_add(wait_ms));

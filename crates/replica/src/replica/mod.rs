@@ -36,7 +36,7 @@ use rand_chacha::ChaCha8Rng;
 use self::role::Role;
 use crate::chain::Chain;
 use crate::chain::batches::Batches;
-use crate::chain::recovery::{Reads, Recovered, recover};
+use crate::chain::recovery::{Purpose, Reads, Recovered, recover};
 use crate::freshness::readiness::Readiness;
 use crate::freshness::{Lag, Pulses, Timekeeper};
 use crate::health::Health;
@@ -100,7 +100,7 @@ impl Replica {
     pub fn open(config: Config, disk: Arc<dyn Disk>, clocks: Now) -> Result<Self, Halt> {
         let now = clocks.wall;
         let mut reads = Reads::watch(&disk, &config);
-        let recovered = recover(&disk, &config, &mut reads)?;
+        let recovered = recover(&disk, &config, &mut reads, Purpose::Run)?;
         crate::restart::check_fit(&config, &recovered)?;
         let Recovered { ledger, blocks, manifest, tree, log_final, lost, replayed_bytes } =
             recovered;

@@ -188,8 +188,9 @@ impl Replica {
             met.into_iter().for_each(|endpoint| self.port.io().act(Action::Dial(endpoint)));
         } else {
             tracing::warn!(
-                "this node's seat has been removed, and it goes on as a follower. Once the others \
-                 have rebuilt its share of history, stop it and destroy its key"
+                "this node's seat has been removed, and it goes on as a follower, but only of nodes that list its \
+                 key by `marrowgate peers admit`. Without those it stands still, and so does its continuous \
+                 backup. Once the others have rebuilt its share of history, stop it and destroy its key"
             );
             self.role = Role::Follower(Box::default());
             self.take_leads(&met);

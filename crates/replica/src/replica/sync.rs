@@ -27,6 +27,7 @@ impl Replica {
             chain: &mut self.chain,
             batches: &mut self.batches,
             archive: &mut self.archive,
+            succession: &self.succession,
             ready: self.readiness.is_ready(),
             halts: Vec::new(),
             jumped: None,

@@ -13,7 +13,7 @@ use marrowgate_types::{
 };
 
 use super::{RestartError, check_fit, follow};
-use crate::chain::recovery::{Reads, Recovered, recover, run_candidate};
+use crate::chain::recovery::{Purpose, Reads, Recovered, recover, run_candidate};
 use crate::chain::tree::Tree;
 use crate::producer::judge_disk;
 use crate::succession::Succession;
@@ -140,7 +140,7 @@ fn unfinal_branch(tree: &Tree, block: BlockRef) -> Vec<BlockHash> {
 /// Reads the disk of a stopped node as a start at the time `now` would, and makes its card.
 pub fn card(config: &Config, disk: &Arc<dyn Disk>, now: Timestamp) -> Result<Card, RestartError> {
     let mut reads = Reads::of_only_copy(disk);
-    let recovered = recover(disk, config, &mut reads)?;
+    let recovered = recover(disk, config, &mut reads, Purpose::Inspect)?;
     let (tree, mut config) = (&recovered.tree, config.clone());
     // A new home may have been restored from a later timeline than it has joined.
     let restored = Lineage::of(&handovers_in(&tree.trunk.confirmed().state)?);

@@ -15,7 +15,7 @@ use marrowgate_types::{BlockRef, Committee, Height, Lineage, Timestamp};
 
 use super::card::handovers_in;
 use super::{LINEAGE_FILE, RestartError, SealedFile, follow};
-use crate::chain::recovery::{Reads, Recovered, recover};
+use crate::chain::recovery::{Purpose, Reads, Recovered, recover};
 use crate::succession::committees_of;
 use crate::{BlockLog, Config, Halt, LogError};
 
@@ -54,7 +54,7 @@ pub(crate) fn check_fit(config: &Config, recovered: &Recovered) -> Result<(), Ha
 
 /// The timeline of the last block on `disk`, which may have been restored from a backup.
 pub fn lineage_on(config: &Config, disk: &Arc<dyn Disk>) -> Result<Lineage, Halt> {
-    let tree = recover(disk, config, &mut Reads::watch(disk, config))?.tree;
+    let tree = recover(disk, config, &mut Reads::watch(disk, config), Purpose::Inspect)?.tree;
     Ok(Lineage::of(&handovers_in(&tree.trunk.confirmed().state)?))
 }
 
@@ -93,7 +93,7 @@ impl Join {
             SavedCard::Unmarked(_) | SavedCard::None => false,
         };
         let is_change = config.lineage.timeline() != lineage.timeline();
-        let recovered = recover(disk, config, &mut Reads::of_only_copy(disk))?;
+        let recovered = recover(disk, config, &mut Reads::of_only_copy(disk), Purpose::Inspect)?;
         let own = Lineage::of(&handovers_in(&recovered.tree.trunk.confirmed().state)?);
         let fork = lineage.fork_from(&own);
         // Until the home has joined, blocks of a later epoch than the base's are of the old timeline too.

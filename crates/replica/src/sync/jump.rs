@@ -257,7 +257,13 @@ impl Syncer {
             let holds = |voters| !has_signatures || it.verify_final(voters).is_ok();
             it.block.height > above && committees.voters(it).is_ok_and(holds)
         };
+        let (log, squeezes) = (around.chain.log.clone(), around.succession.allows_squeezing());
         let begin = move || {
+            // Its peers compress this state, and their estimate of its size counts on that.
+            if squeezes && log.version() < Version::SQUEEZED {
+                log.require(Version::SQUEEZED)?;
+            }
+            log.version().let_squeeze(&store);
             let target = target.or_unfinished(&*disk, is_of_use)?;
             store.make_room_for_sync(target.bytes)?;
             Ok((store.sync(target.certificate.block.state_root), target))

@@ -63,6 +63,7 @@ pub(crate) struct Around<'a> {
     pub(crate) chain: &'a mut Chain,
     pub(crate) batches: &'a mut Batches,
     pub(crate) archive: &'a mut Archive,
+    pub(crate) succession: &'a crate::succession::Succession,
     /// Whether the node has caught up.
     pub(crate) ready: bool,
     /// Whether it is a producer that looks for later blocks among the followers.

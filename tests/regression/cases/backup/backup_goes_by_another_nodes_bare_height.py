@@ -45,6 +45,7 @@ say("a payment is final in block", height, "and the nodes are", net.states())
 folder = WORK / "backup"
 done = net.run("backup", "--home", net.home(4), folder, api=net.api(4 if is_stale else 0))
 if done.returncode != 0:
+    assert not CONTROL
     verdict(False, "", "the backup fails")
 assert net.run("backup", "verify", folder).returncode == 0
 lose_disks(net)

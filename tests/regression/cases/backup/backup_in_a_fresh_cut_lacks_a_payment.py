@@ -38,6 +38,7 @@ words = [BINARY, "--json", "backup", "--home", net.home(4), folder]
 done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
 say("backup exits with", done.returncode, done.stderr, " ".join(done.stdout.split()))
 if done.returncode != 0 or not json.loads(done.stdout)["current"]:
+    assert not CONTROL
     verdict(False, "", "the backup fails, or says that it may be old")
 assert net.run("backup", "verify", folder).returncode == 0
 

@@ -200,6 +200,15 @@ async fn warn_of_margin(session: &Session<'_>, chain: &ChainInfo, change: &Chang
     }
 }
 
+fn remind_of_admission(change: &Change) {
+    if matches!(change, Change::RemoveProducer(_)) {
+        eprintln!(
+            "Without its seat, that node gets blocks only from nodes whose `peers.admit` lists its key. If it is to \
+             follow or to keep a continuous backup, admit it first. If its key may be stolen, take it off every list"
+        );
+    }
+}
+
 async fn propose(args: Propose, global: &Global) -> anyhow::Result<()> {
     let session = Session::open(global, &args.wait).await?;
     // A change that is decided takes effect within a block or two, and this one must build on it.
@@ -212,6 +221,7 @@ async fn propose(args: Propose, global: &Global) -> anyhow::Result<()> {
     checked.context("this change is refused, and nothing was sent")?;
     args.despite.check(&session.client, &change).await?;
     eprintln!("proposing to {}", Words(&chain, &change));
+    remind_of_admission(&change);
     take(&session, global.sender()?, &chain, ChangeStep::Propose { epoch: chain.stamp(), change })
         .await
 }
@@ -238,6 +248,7 @@ async fn approve(
     ensure!(id == proposal, "the node shows another change under this id: ask another node");
     despite.check(&session.client, &change).await?;
     eprintln!("approving to {}", Words(&chain, &change));
+    remind_of_admission(&change);
     if change.newcomer().is_some() {
         let has_spoken = |it: &ChainInfo| !Progress::of(it, proposal).lacks_newcomer();
         chain = chain_when(&session, has_spoken).await?;

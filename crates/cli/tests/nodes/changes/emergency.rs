@@ -142,15 +142,11 @@ fn a_card_binds_nobody_and_a_start_voids_it() {
     (0..4).for_each(|node| net.run(node, false));
     net.pay(0);
     net.stop(0);
-    let joined = json(
-        net.dir(),
-        &format!("chain restart join --home 0 --hash {} restart", text(&made["hash"])),
-    );
-    assert_eq!(joined["votes"], false);
-    let kept = json(
-        net.dir(),
-        &format!("backup verify --partial --genesis genesis.json {}", text(&joined["backup"])),
-    );
+    let join = format!("chain restart join --home 0 --hash {} restart", text(&made["hash"]));
+    assert!(refusal(net.dir(), &join).contains("declares no loss"));
+    fs::rename(net.dir().join("0/data"), net.dir().join("aside")).unwrap();
+    assert_eq!(json(net.dir(), &join)["votes"], false);
+    let kept = json(net.dir(), "backup verify --partial --genesis genesis.json aside");
     assert!(kept["final_height"].as_u64() > made["height"].as_u64(), "{kept}");
 }
 

@@ -32,7 +32,7 @@ use std::{io, thread};
 
 use marrowgate_os::Priority;
 use marrowgate_replica::{BlockStore, Config, Need, View};
-use marrowgate_types::{Address, BlockRef, Genesis, Height};
+use marrowgate_types::{Address, BlockRef, Genesis, Height, Lineage};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
@@ -118,6 +118,8 @@ pub(crate) struct Origin {
     pub(crate) genesis: Arc<Genesis>,
     /// The node's own, by which it claims the place.
     pub(crate) key: Address,
+    /// The node's timeline.
+    pub(crate) lineage: Lineage,
     /// The folder with the state's files.
     pub(crate) chain_data: PathBuf,
     pub(crate) blocks: BlockStore,

@@ -93,7 +93,12 @@ impl Sender<'_> {
             .clone()
             .ok_or(BackupError::Manifest(objects.place.clone(), BadManifest::Damaged))?;
         let (last, hash) = last_block(objects, &committed, &contents)?;
-        if let Some(block) = Beyond::read(objects, &committed)?.certified {
+        let beyond = Beyond::read(objects, &committed)?.certified;
+        let proved = beyond.or(contents.certificate.as_ref().map(|it| it.block));
+        if proved.is_some_and(|it| origin.lineage.has_discarded(it.round)) {
+            return Err(BackupError::OtherBranch(objects.place.clone()));
+        }
+        if let Some(block) = beyond {
             claim::check_branch(origin, progress, block, contents.clone())?;
         }
         let ((commits, heard), (sent, states)) = (mpsc::channel(), mpsc::channel());
@@ -136,7 +141,7 @@ impl Sender<'_> {
 
     fn follow(mut self, helpers: Helpers) -> Result<Infallible> {
         let (mut state, mut is_own_branch) = (None, false);
-        self.promise()?;
+        self.promise(is_own_branch)?;
         loop {
             let (began, tip) = (Instant::now(), self.origin.views.borrow().finalized.block);
             let has_news = self.packer.next <= tip.height;
@@ -163,7 +168,7 @@ impl Sender<'_> {
             let is_at_tip = self.packer.parent == Some(tip.hash);
             is_own_branch |= is_at_tip;
             helpers.committed.send_modify(|it| it.is_own_branch = is_own_branch);
-            let is_promised = self.promise()?;
+            let is_promised = self.promise(is_own_branch)?;
             if is_promised && is_at_tip && catalog::restorable(&self.contents) == tip.height {
                 self.progress.was_current(began);
             } else if self.packer.next > tip.height.next() {
@@ -179,15 +184,16 @@ impl Sender<'_> {
         }
     }
 
-    /// Lets the metric tell of the latest manifest if readers can find it, and says whether they can.
-    fn promise(&mut self) -> Result<bool> {
+    /// Lets the metric tell of the latest manifest if readers can find it, and says whether they can. After a
+    /// restart, blocks that the node has yet to reach may be of a lost timeline, whose heights mean nothing.
+    fn promise(&mut self, is_own_branch: bool) -> Result<bool> {
         let number = number_of(&self.committed_name);
         if number > self.findable {
             let from = catalog::manifest_stem(number.saturating_sub(catalog::MOST_UNLISTED));
             let listed = self.insist(|| self.objects.all_after(MANIFESTS, Some(&from)))?;
             self.findable = self.names.findable(&listed);
         }
-        if number <= self.findable {
+        if number <= self.findable && (is_own_branch || self.origin.lineage.timeline().is_first()) {
             self.progress.reached(catalog::restorable(&self.contents));
         }
         Ok(number <= self.findable)
