@@ -4,6 +4,8 @@
 //! alone, so that they can run ahead of the slot. Then come the new transactions. Each part has an
 //! offer of effort of its own, so none can crowd out another.
 
+use std::collections::BTreeMap;
+
 use marrowgate_types::{Address, Amount, Continuation, Fuel, Timestamp};
 
 use crate::engine::ledger::Ledger;
@@ -65,8 +67,8 @@ pub(crate) struct Block {
     pub(crate) ahead_on_bytes: u64,
     /// How many calls may be released after the new transactions, up to rules 3.
     pub(crate) owed_releases: u64,
-    /// How many new calls have been parked although their contracts are not locked.
-    pub(crate) joined_lines: u64,
+    /// How many new calls have been parked at each contract although it is not locked, and their prepaid units.
+    pub(crate) joined_lines: BTreeMap<Address, (u64, u128)>,
     /// Whether a cancel or a stop has ended a computation.
     pub(crate) has_cancelled_a_lock: bool,
     /// The most effort for each unit that a new call has had beyond all estimate.
@@ -109,7 +111,7 @@ impl Block {
             repaid: 0,
             ahead_on_bytes: 0,
             owed_releases: OWED_RELEASES,
-            joined_lines: 0,
+            joined_lines: BTreeMap::new(),
             has_cancelled_a_lock: false,
             dearest_unit: 0,
             coming: Coming::default(),

@@ -11,6 +11,7 @@
 use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::engine::block::{Block, Unfinished};
+use crate::engine::scheduler::places::Priority;
 use crate::engine::scheduler::shares::{CREDITS_AT_ONCE, has_time_to_spare, sure};
 use crate::engine::staging::Unstaged;
 use crate::runtime::effort::Effort;
@@ -88,8 +89,8 @@ impl Block {
 
     /// One that neither tips nor is reserved would have every node's idle time for next to nothing.
     /// So on a busy chain it gets no extension, and no more effort than each guaranteed step might claim.
-    fn is_favoured(&mut self, Live { call, .. }: &Live) -> Result<bool> {
-        Ok(call.tip > Amount::ZERO || self.world.is_reserved(call)?)
+    fn is_favoured(&mut self, live: &Live) -> Result<bool> {
+        Ok(live.call.tip > Amount::ZERO || Priority::of(&mut self.world, live)?.is_reserved())
     }
 
     /// Goes on with a step that was cut short. It stays one step.

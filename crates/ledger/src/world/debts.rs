@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::Value;
-use marrowgate_types::encode;
+use marrowgate_types::{Address, encode};
 
 use crate::Result;
 use crate::world::facts::Facts;
@@ -21,11 +21,12 @@ pub(crate) struct Debts {
     pub(crate) effort: u64,
 }
 
-/// What the last block's new calls would have had, if they had not found a line before them. From rules 7 on.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What the last block's new calls would have had, if they had not found lines before them. From rules 7 on.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OwedToLines {
-    pub(crate) calls: u64,
     pub(crate) effort: u64,
+    /// Each line with the calls that have joined it, in the order in which they get that effort.
+    pub(crate) lines: Vec<(Address, u64)>,
 }
 
 impl Facts {

@@ -88,3 +88,24 @@ fn the_highest_tip_keeps_the_other_half_and_a_reservation_keeps_all() {
     chain.reserve(&[poor]);
     assert!(blocks(&chain, bob(), poor).is_some_and(|it| it <= 12));
 }
+
+#[test]
+fn a_call_that_the_board_waits_for_has_its_standing_but_never_passes_a_reserved_one() {
+    for (is_reserved, most_blocks) in [(false, 23), (true, 12)] {
+        let mut chain = funded_under(Rules::SEVENTH, Params::default());
+        let [register, fund, _] = treasury(&mut chain);
+        if is_reserved {
+            chain.reserve(&[register, fund]);
+        }
+        outbid(&mut chain, FUNDS - 1);
+        let staffs = send(&mut chain, bob(), tipped(script().idle(UNITS).on(register), 9));
+        (0..30).for_each(|_| _ = chain.block());
+        assert_eq!(chain.receipt(staffs).unwrap().status, Status::Running);
+        let boards = send(&mut chain, alice(), script().on(register));
+        if is_reserved {
+            assert!(blocks(&chain, alice(), fund).is_some_and(|it| it <= 12));
+        }
+        (0..most_blocks).for_each(|_| _ = chain.block());
+        assert_eq!(chain.receipt(boards).unwrap().status, Status::Succeeded);
+    }
+}

@@ -227,17 +227,21 @@ fn a_sender_whose_money_is_all_reserved_can_cancel() {
 }
 
 /// The length of a line in each block after a burst, under a load that had needed no line before it.
-fn line_after_a_burst(rules: Rules) -> Vec<u64> {
+fn line_after_a_burst(rules: Rules, older_dear_calls: usize) -> Vec<u64> {
     const PER_BLOCK: usize = 1_500;
     let params =
         Params { block_time_ms: 400, ordinary_units: Units(24_000_000), ..Params::default() };
     let mut chain = funded_under(rules, params);
-    let contract = puppets(&mut chain, 1, 0)[0];
-    let vote = capped(script().forever().on(contract), 25);
+    let [contract, other] = puppets(&mut chain, 2, 0)[..] else { unreachable!() };
+    let [vote, dear] = [(contract, 25), (other, 2_000)]
+        .map(|(to, units)| capped(script().forever().on(to), units));
+    (0..older_dear_calls).for_each(|_| _ = send(&mut chain, alice(), dear.clone()));
+    chain.block();
     let lengths = [1, 1, 3].into_iter().chain([1; 12]).map(|blocks| {
         (0..blocks * PER_BLOCK).for_each(|_| _ = send(&mut chain, bob(), vote.clone()));
         chain.block();
-        chain.state().lines(None, 1).unwrap().first().map_or(0, |line| line.length)
+        let lines = chain.state().lines(None, 2).unwrap();
+        lines.iter().find(|it| it.contract == contract).map_or(0, |line| line.length)
     });
     let lengths = Vec::from_iter(lengths);
     assert!(lengths[..2] == [0, 0] && lengths[2] > 0, "{lengths:?}");
@@ -246,6 +250,12 @@ fn line_after_a_burst(rules: Rules) -> Vec<u64> {
 
 #[test]
 fn a_line_that_a_burst_has_left_drains_under_the_load_that_needed_none() {
-    let [before, now] = [Rules::SIXTH, Rules::SEVENTH].map(line_after_a_burst);
+    let [before, now] = [Rules::SIXTH, Rules::SEVENTH].map(|it| line_after_a_burst(it, 0));
     assert!(before[2..].is_sorted() && now.ends_with(&[0; 6]), "{before:?}, {now:?}");
+}
+
+#[test]
+fn and_so_beside_an_older_line_of_dear_calls_that_outlasts_it() {
+    let lengths = line_after_a_burst(Rules::SEVENTH, 2_000);
+    assert!(lengths.ends_with(&[0; 2]), "{lengths:?}");
 }

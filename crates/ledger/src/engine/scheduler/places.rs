@@ -28,10 +28,18 @@ use crate::world::schedule::Live;
 /// are held up. That is half of the pool at most.
 const MOST_KEPT_CLAIMS: usize = 4;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Reserved,
+    /// Someone else's call to a reserved contract, which its board waits for.
+    Awaited,
+    Open,
+}
+
 /// Orders computations for the spare units. Equals go by age.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Priority {
-    is_unreserved: bool,
+    class: Class,
     tip: Reverse<Amount>,
     /// Those that offer nothing go by the prepaid work that they have left. One that tips is
     /// passed only by a higher tip.
@@ -42,17 +50,35 @@ impl Priority {
     pub(crate) fn new(is_reserved: bool, tip: Amount, units_left: Units) -> Self {
         let untipped_units =
             if tip == Amount::ZERO && !is_reserved { units_left } else { Units::ZERO };
-        Self { is_unreserved: !is_reserved, tip: Reverse(tip), untipped_units }
+        let class = if is_reserved { Class::Reserved } else { Class::Open };
+        Self { class, tip: Reverse(tip), untipped_units }
     }
 
-    fn of(is_reserved: bool, live: &Live) -> Self {
+    pub(crate) fn of(world: &mut World, live: &Live) -> Result<Self> {
         let (tip, units_left) = as_if_paid_in_full(live);
-        Self::new(is_reserved, tip, units_left)
+        let mut priority = Self::new(world.is_reserved(&live.call)?, tip, units_left);
+        let contract = live.call.contract;
+        if world.charter.reservation(contract).is_some() && board_waits(world, contract)? {
+            priority.class = priority.class.min(Class::Awaited);
+        }
+        Ok(priority)
     }
 
+    /// Whether no tip can pass it.
     pub(crate) fn is_reserved(self) -> bool {
-        !self.is_unreserved
+        self.class < Class::Open
     }
+}
+
+/// Whether a call of the board waits in a contract's committed line. The computation before it then has the board's
+/// standing, or strangers could hold up the board by outbidding that one.
+fn board_waits(world: &mut World, contract: Address) -> Result<bool> {
+    Ok(world.rulebook.calls.favours_stakes
+        && world
+            .lines
+            .rows
+            .get(contract.0)?
+            .is_some_and(|it| !it.lane(Lane::Board).tree().is_empty()))
 }
 
 /// The tip and the units left that a computation is ranked by. One whose pages use up its offers pays for only a
@@ -74,8 +100,7 @@ fn as_if_paid_in_full(live: &Live) -> (Amount, Units) {
 pub(crate) fn ranked(world: &mut World) -> Result<Vec<(Priority, Live)>> {
     let mut queue = Vec::new();
     for live in world.schedule.all()? {
-        let is_reserved = world.is_reserved(&live.call)?;
-        queue.push((Priority::of(is_reserved, &live), live));
+        queue.push((Priority::of(world, &live)?, live));
     }
     queue.sort_by_key(|(priority, live)| (*priority, live.call.arrival()));
     Ok(queue)
@@ -102,8 +127,9 @@ impl Backing {
     /// Those of the [`ranked`] computations.
     pub(crate) fn of_all(world: &mut World, all: &[(Priority, Live)]) -> Result<Vec<Option<Self>>> {
         let each = all.iter().map(|(priority, live)| {
-            let call = (live.call.contract, live.call.has(Flags::BEGAN_ON_BOARD));
-            Self::new(world, *priority, call, as_if_paid_in_full(live).1)
+            let contract = live.call.contract;
+            let is_boards = live.call.has(Flags::BEGAN_ON_BOARD) || board_waits(world, contract)?;
+            Self::new(world, *priority, (contract, is_boards), as_if_paid_in_full(live).1)
         });
         each.collect()
     }

@@ -102,7 +102,10 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[
     };
     // A call before it runs in its place, so new calls do not slow a moving line.
     block.owed_releases += u64::from(wait == Wait::Line);
-    block.joined_lines += u64::from(wait == Wait::Line);
+    if wait == Wait::Line && block.world.rulebook.calls.repays_lines {
+        let (calls, units) = block.joined_lines.entry(contract).or_default();
+        (*calls, *units) = (*calls + 1, *units + u128::from(call.max_units.0));
+    }
     block.report(&call, Entry::Parked, Status::Waiting(wait), Progress::default());
     let is_next = lane == Lane::Board && block.world.lines.head(contract, lane)?.is_none();
     block.park(Parked::new(call, input), lane, Turn::UNFILED)?;
@@ -245,6 +248,15 @@ pub(crate) fn release(block: &mut Block, mut most: u64) -> Result<()> {
     let least = orders.iter().map(|&(had, _)| had).min().unwrap_or(0);
     let lead = |order| orders.iter().find(|it| it.1 == order).map_or(0, |(had, _)| had - least);
     block.world.facts.set_leads(ORDERS.map(lead))
+}
+
+/// Runs up to so many `calls` of one line, while effort is on offer.
+pub(crate) fn release_from(block: &mut Block, contract: Address, mut calls: u64) -> Result<()> {
+    if block.effort.is_on_offer() {
+        take_turn(block, contract, Queue::ByAge, block.effort.left(), &mut calls)?;
+        refile(&mut block.world, contract, 0)?;
+    }
+    Ok(())
 }
 
 /// Gives each reserved contract an equal part of `effort`, and one call at least.

@@ -5,16 +5,19 @@
 //! extensions that its leader had time for. New transactions have what folding and the first helping
 //! leave. Nothing else runs between a proposal and its votes, but for a few calls that a cancel frees.
 //!
-//! A new call that finds a line before it does not use its share. The next block releases a waiting call with that,
+//! A new call that finds a line before it does not use its share. The next block releases a call of that line with it,
 //! beside the lines' own share. So a line shrinks under any load that the chain carries without one.
 //!
 //! At scale, new transactions alone can take over half a slot. What runs ahead of the next slot
 //! begins only after them, so it gives way by as much.
 
-use marrowgate_types::{Params, Transaction, Units};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use marrowgate_types::{Address, Params, Transaction, Units};
 
 use super::estimates::Coming;
-use super::release::{grant_places, release, serve_reserved};
+use super::release::{grant_places, release, release_from, serve_reserved};
 use crate::Result;
 use crate::engine::block::Block;
 use crate::rules::Scale;
@@ -31,6 +34,8 @@ pub(crate) const CREDITS_AT_ONCE: usize = 2_048;
 /// So many waiting calls may run after a cancel or a stop in its own block. A short line is then gone
 /// when that is final, and a long one does not make the block late.
 const FREED_AT_ONCE: u64 = 64;
+/// The most lines that a block passes effort on to. They are those that most calls have joined.
+const REPAID_LINES: usize = 32;
 /// Votes and guaranteed steps take much of a slot shorter than this, and nobody waits for folding.
 const SHORT_SLOT_MS: u64 = 1_000;
 
@@ -169,11 +174,11 @@ pub(crate) fn ahead(block: &mut Block) -> Result<()> {
 /// Releases calls in place of those that joined lines in the last block. That is the last block's effort, so this
 /// one's new calls do not pay for it.
 fn repay_lines(block: &mut Block) -> Result<()> {
-    let OwedToLines { calls, effort } = block.world.facts.owed_to_lines()?;
-    if calls > 0 && block.world.lines.has_ready()? {
+    let OwedToLines { effort, lines } = block.world.facts.owed_to_lines()?;
+    if !lines.is_empty() {
         block.effort = Effort::new(&block.world, 0);
         block.effort.offer(effort);
-        release(block, calls)?;
+        lines.into_iter().try_for_each(|(contract, calls)| release_from(block, contract, calls))?;
         block.repaid = block.effort.spent();
         block.lines_had += block.repaid;
         block.ahead_on_bytes += block.effort.on_bytes();
@@ -214,6 +219,20 @@ pub(crate) fn offer_to_new(block: &mut Block, transactions: &[&Transaction]) -> 
     Ok(handling)
 }
 
+/// What the lines that new calls have `joined` get of the `effort` that those have left. Cheap calls go first, as they
+/// would have done.
+fn owed_to_lines(joined: &BTreeMap<Address, (u64, u128)>, effort: u64) -> OwedToLines {
+    if joined.is_empty() || effort == 0 {
+        return OwedToLines::default();
+    }
+    let mut lines = Vec::from_iter(joined);
+    lines.sort_by_key(|&(_, &(calls, _))| Reverse(calls));
+    lines.truncate(REPAID_LINES);
+    lines.sort_by_key(|&(_, &(calls, units))| units / u128::from(calls));
+    let lines = lines.into_iter().map(|(&contract, &(calls, _))| (contract, calls)).collect();
+    OwedToLines { effort, lines }
+}
+
 /// Ends the new transactions, whose calls have `left` so much of their offer. That goes to the calls that
 /// a cancel has freed, and then to the next block's lines. The next block gives way for their `handling`.
 pub(crate) fn end_new(block: &mut Block, left: u64, handling: Units) -> Result<()> {
@@ -227,9 +246,7 @@ pub(crate) fn end_new(block: &mut Block, left: u64, handling: Units) -> Result<(
         // With the next helping, it must still fit a block.
         let effort =
             left.saturating_sub(block.effort.spent() - spent).min(shares.block - shares.helping);
-        let owed = OwedToLines { calls: block.joined_lines, effort };
-        let is_owed = owed.calls > 0 && effort > 0;
-        facts.set_owed_to_lines(if is_owed { owed } else { OwedToLines::default() })?;
+        facts.set_owed_to_lines(owed_to_lines(&block.joined_lines, effort))?;
     }
     let excess = Scale::excess(handling.min(charter.params.ordinary_units));
     facts
