@@ -354,12 +354,19 @@ impl Pacing {
         }
     }
 
+    /// For how long this producer was still at work in the round before it could have proposed, up to a slot. The
+    /// leader has had the same work, and gets as long again. To give up on it would only have that work done twice.
+    fn own_lateness_ms(&self) -> Ms {
+        let Stage::Started { since, progress } = self.stage else { return 0 };
+        (progress - since).min(self.timing.slot_ms)
+    }
+
     /// How long a round may go without progress.
     pub(crate) fn timeout(&self, able: bool) -> Ms {
         let futile = if able { 0 } else { (self.futile / 2).min(MAX_FUTILE_DOUBLINGS) };
         let doublings = (self.failures / 2).min(MAX_TIMEOUT_DOUBLINGS).max(futile);
         match self.waits_for {
-            Awaited::Leader => self.proposal_ms << doublings,
+            Awaited::Leader => (self.proposal_ms << doublings) + self.own_lateness_ms(),
             Awaited::Batches => (self.proposal_ms + FETCH_MS) << doublings,
             Awaited::Others => self.step_ms << doublings,
             Awaited::Work => (self.step_ms << doublings) + self.timing.slot_ms.max(LEAST_WORK_MS),
@@ -376,6 +383,17 @@ impl Pacing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leader_gets_longer_only_from_a_producer_that_was_late_itself() {
+        let timeouts = [0, 700, 9_000].map(|late_ms| {
+            let mut pacing = Pacing::new(Timing::new(Slots::from_1970(2_000)), Entry::Genesis);
+            pacing.progress(0);
+            pacing.restart_wait(late_ms);
+            pacing.timeout(true)
+        });
+        assert_eq!(timeouts, [500, 1_200, 2_500]);
+    }
 
     #[test]
     fn repeats_back_off_only_where_producers_are_many() {
