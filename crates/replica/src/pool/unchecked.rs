@@ -32,20 +32,23 @@ impl Mempool {
         around.has_changed_blocks = true;
     }
 
-    /// Checks a batch that a proposal needs. It takes one at a time, since the block may be certified meanwhile.
-    pub(crate) fn check_unchecked(&mut self, around: &mut Around<'_>, batch: HeldBatch) {
+    /// Checks the batches that proposals need. That is one job, since a round does not wait long for them.
+    pub(crate) fn check_unchecked(&mut self, around: &mut Around<'_>, batches: Vec<HeldBatch>) {
         if std::mem::replace(&mut self.is_checking, true) {
             return;
         }
         let (verifier, signed) = (around.verifier.clone(), around.signed);
-        let check = move || Ok((is_valid(&verifier, &batch, signed), batch));
-        around.run(JobKind::Join, check, |mempool, around, (is_valid, batch)| {
+        let judge = move |batch| (is_valid(&verifier, &batch, signed), batch);
+        let check = move || Ok(Vec::from_iter(batches.into_iter().map(judge)));
+        around.run(JobKind::Join, check, |mempool, around, judged| {
             mempool.is_checking = false;
-            around.batches.drop_unchecked(batch.hash());
-            if is_valid {
-                around.hold(batch);
-            } else {
-                tracing::warn!(author = %batch.author(), "a producer has sent a batch that is not valid");
+            for (is_valid, batch) in judged {
+                around.batches.drop_unchecked(batch.hash());
+                if is_valid {
+                    around.hold(batch);
+                } else {
+                    tracing::warn!(author = %batch.author(), "a producer has sent a batch that is not valid");
+                }
             }
         });
     }

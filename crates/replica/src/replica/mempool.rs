@@ -1,5 +1,6 @@
 //! Where the mempool meets the rest of the node.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -56,10 +57,12 @@ impl Replica {
         let vouches = self.chain.vouching_reach(&self.port.io()) > 0;
         let behind = self.chain.blocks_behind();
         self.verifier.set_behind(vouches && behind > 1);
-        let unchecked = |hash| self.batches.get_unchecked(hash);
-        let needed = (behind <= 1).then(|| self.chain.lacking_in_proposals().find_map(unchecked));
-        if let Some(batch) = needed.flatten() {
-            self.with_mempool(|mempool, around| mempool.check_unchecked(around, batch));
+        let named =
+            BTreeSet::from_iter(self.chain.lacking_in_proposals().take_while(|_| behind <= 1));
+        let needed =
+            Vec::from_iter(named.into_iter().filter_map(|it| self.batches.get_unchecked(it)));
+        if !needed.is_empty() {
+            self.with_mempool(|mempool, around| mempool.check_unchecked(around, needed));
         }
     }
 
