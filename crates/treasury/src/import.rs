@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -13,6 +14,7 @@ use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units};
 
 use crate::narrowing::Narrowing;
 use crate::new_accounts::invited_accounts;
+use crate::pace::{Pace, WINDOWS};
 use crate::packing::FirstRuns;
 use crate::plan::check_one;
 use crate::published::{Edits, Replanning};
@@ -25,10 +27,6 @@ use crate::{
     Restarts, Roster, Summary, Totals, Treasury, Vouched, approval_nonce, on,
 };
 
-/// How many chunks are signed and sent together. The largest fill two blocks, and 40 MB.
-const WINDOW_CHUNKS: usize = 10_000;
-/// How many windows are in flight, so that the chain has one to work on while the next is sent.
-const WINDOWS: usize = 2;
 /// A released register returns 200 pieces at once, and runs out of memory at 512 KB of them.
 const PIECE_BYTES: usize = MAX_PIECE_BYTES / 2;
 /// How many times its usual units a chunk prepays, in each attempt to load an import.
@@ -86,23 +84,28 @@ impl Sender<'_> {
     ) -> Result<(), Error> {
         let (total, told) = (stages.iter().sum::<usize>() as u64, &Mutex::new((0, progress)));
         let send = async |window: Vec<Transaction>| {
-            let mut counted = 0;
+            let (mut counted, began) = (0, Instant::now());
             let hear = |ended| {
                 let (all, progress) = &mut *told.lock().expect("telling progress does not panic");
                 *all = *all + ended - std::mem::replace(&mut counted, ended);
                 progress(*all as u64, total);
             };
-            self.send_all(&window, hear).await
+            self.send_all(&window, hear).await.map(|()| (window.len(), began.elapsed()))
         };
+        let mut pace = Pace::new(self.client.params().await?.block_time_ms);
         for &stage in stages {
-            let mut open = FuturesUnordered::new();
-            for done in (0..stage).step_by(WINDOW_CHUNKS) {
-                if open.len() == WINDOWS {
-                    open.try_next().await?;
+            let (mut open, mut left) = (FuturesUnordered::new(), stage);
+            while left > 0 {
+                if open.len() == WINDOWS
+                    && let Some((count, took)) = open.try_next().await?
+                {
+                    pace.observe(count, took);
                 }
-                open.push(send(self.sign(calls.by_ref().take(WINDOW_CHUNKS.min(stage - done)))?));
+                let count = pace.window().min(left);
+                open.push(send(self.sign(calls.by_ref().take(count))?));
+                left -= count;
             }
-            open.try_collect::<()>().await?;
+            open.map_ok(drop).try_collect::<()>().await?;
         }
         Ok(())
     }

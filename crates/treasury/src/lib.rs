@@ -28,6 +28,7 @@ mod merkle;
 mod nacha;
 mod narrowing;
 mod new_accounts;
+mod pace;
 mod packing;
 pub mod pain001;
 mod pairing;

@@ -11,6 +11,7 @@ use marrowgate_types::{
 const STEP_MS: u64 = 20;
 /// A payment stands for ten transfers among strangers, which keeps the runs quick.
 pub(crate) const PAYMENT_BYTES: u64 = 1_360;
+pub(crate) const PIECE_BYTES: u64 = 2_000;
 
 pub(crate) struct Crowd {
     pub(crate) cluster: Cluster,
@@ -51,9 +52,9 @@ impl Crowd {
         Self { cluster, entrances, sender, sent, requests, owed, unanswered, admitted }
     }
 
-    fn payment(&mut self) -> Transaction {
-        let (contract, input) = (Address([1; 32]), vec![7; PAYMENT_BYTES as usize - 74]);
-        let (value, max_units, tip) = (Amount::ZERO, Units(1), Amount::ZERO);
+    fn call(&mut self, bytes: u64, max_units: Units) -> Transaction {
+        let (contract, input) = (Address([1; 32]), vec![7; bytes as usize - 74]);
+        let (value, tip) = (Amount::ZERO, Amount::ZERO);
         self.sign(Action::Call(Call {
             contract,
             method: String::new(),
@@ -73,6 +74,14 @@ impl Crowd {
         let ticket = self.cluster.submit(self.entrances[0], deployments);
         self.cluster.run_ms(STEP_MS).unwrap();
         assert_eq!(self.cluster.answer(ticket), Some(&vec![Ok(()); count as usize][..]));
+    }
+
+    /// Has another sender offer so many pieces of a list at once, and gives the ticket of the answer.
+    pub(crate) fn upload(&mut self, pieces: usize) -> u64 {
+        let usual = std::mem::replace(&mut self.sender, key("user", 1).address());
+        let pieces = Vec::from_iter((0..pieces).map(|_| self.call(PIECE_BYTES, Units(1_900))));
+        self.sender = usual;
+        self.cluster.submit(self.entrances[0], pieces)
     }
 
     fn sign(&mut self, action: Action) -> Transaction {
@@ -129,7 +138,8 @@ impl Crowd {
     }
 
     fn request(&mut self, record: &mut Record) {
-        let payments = Vec::from_iter((0..self.owed / 1_000).map(|_| self.payment()));
+        let payments =
+            Vec::from_iter((0..self.owed / 1_000).map(|_| self.call(PAYMENT_BYTES, Units(1))));
         self.owed %= 1_000;
         if payments.is_empty() {
             return;

@@ -1,9 +1,9 @@
 //! Three times as much is offered as blocks hold, through any number of producers or followers.
 
-use marrowgate_sim::Setup;
-use marrowgate_types::Units;
+use marrowgate_sim::{Processor, Setup};
+use marrowgate_types::{BYTES_PER_UNIT, Params, Units};
 
-use crate::crowd::Crowd;
+use crate::crowd::{Crowd, PIECE_BYTES};
 
 const SLOT_MS: u64 = 2_000;
 /// A block holds about this many payments.
@@ -36,4 +36,23 @@ fn and_so_through_followers() {
     let results =
         [(1, 1..13), (4, 0..16)].map(|(producers, entrances)| overload(producers, entrances));
     assert!(results.iter().all(|&(slots, percent)| slots <= 3 && percent >= 90), "{results:?}");
+}
+
+#[test]
+fn an_upload_gets_an_eighth_of_each_block_and_turns_no_other_sender_away() {
+    let params = Params::default();
+    let eighth = params.ordinary_units.0 / 8 * BYTES_PER_UNIT as u64 / PIECE_BYTES;
+    let mut crowd = Crowd::new(Setup { params, ..Setup::new(4, 0) }, 0);
+    crowd.cluster.nodes.iter_mut().for_each(|node| node.processor = Processor::SMALL);
+    let calm = crowd.offer(100, 6);
+    for _ in 0..3 {
+        let ticket = crowd.upload(3_000);
+        let record = crowd.offer(100, 4);
+        let taken = crowd.cluster.answer(ticket).unwrap().iter().flatten().count() as u64;
+        assert!((3 * eighth / 4..=eighth).contains(&taken), "{taken} of {eighth}");
+        assert!(
+            record.refused == 0 && record.longest_wait_ms <= calm.longest_wait_ms + 100,
+            "{calm:?}, {record:?}"
+        );
+    }
 }

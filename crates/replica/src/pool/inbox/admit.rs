@@ -8,7 +8,7 @@ use marrowgate_types::{Action, Amount, BatchKind, Height, Timestamp, Transaction
 
 use super::journal::Held;
 use super::lobby::{has_room_for_paying, has_room_for_unpaid};
-use super::pool::{Contents, Share, Standing, defence};
+use super::pool::{Contents, Share, Standing, defence, is_upload};
 use super::table::WARMED_KEYS;
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{MAX_RIVALS, relayed_cancel_blocks_left, urgent_pool_weight};
@@ -124,6 +124,7 @@ impl Inbox {
                 let waits = self.consider(transaction, source, &mut sitting)?;
                 if let (Err(Refusal::Full { retry_after_ms }), Source::Client(_)) = (&waits, source)
                     && !Door::has_own_share(&transaction.body().action)
+                    && !self.is_one_upload_too_many(transaction, room)
                 {
                     sitting.report.full_for_ms = Some(*retry_after_ms);
                 }
@@ -252,6 +253,13 @@ impl Inbox {
         }
     }
 
+    /// Uploads come in thousands, and one block would take them all. So each sender's have a bound, at which the
+    /// node still takes everything else.
+    fn is_one_upload_too_many(&self, transaction: &Transaction, room: Budgets) -> bool {
+        is_upload(transaction)
+            && self.pool.lock().uploads_of(transaction.body().sender) >= room.uploads_weight
+    }
+
     /// Whether an acknowledgement would mislead, since a block would hold the transaction too late:
     /// a payment after many slots, a call after its deadline, or a cancel after its target.
     fn would_be_late(&self, pending: &Pending, is_client: bool, room: Budgets) -> bool {
@@ -358,6 +366,12 @@ impl Inbox {
         let may_wait = matches!((source, kind), (Source::Follower, BatchKind::Ordinary));
         if is_full && !may_wait || may_wait && self.lobby.has_paying(transaction.id()) {
             return Ok(Err(full));
+        }
+        if is_client
+            && kind == BatchKind::Ordinary
+            && self.is_one_upload_too_many(transaction, sitting.room)
+        {
+            return Ok(Err(Refusal::Full { retry_after_ms: self.epoch.params.block_time_ms / 4 }));
         }
         let most = sitting.room.ordinary_weight;
         let room_bytes = sitting.room.bytes_for(pending.class).filter(|_| is_client);

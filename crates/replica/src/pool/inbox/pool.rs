@@ -54,6 +54,12 @@ impl Pending {
 /// A transaction above this size is bulky.
 pub(crate) const BULKY_BYTES: usize = 2 << 10;
 
+/// Whether it is a call as large and as dear as a piece of a list. A block can hold many times more than it can run.
+pub(super) fn is_upload(transaction: &Transaction) -> bool {
+    let is_dear = transaction.body().action.call().is_some_and(|it| it.max_units > Units(500));
+    is_dear && transaction.size_bytes() > BULKY_BYTES / 2
+}
+
 /// Which queue of the outbox a transaction waits in.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
@@ -198,6 +204,8 @@ impl Load {
 /// What is kept of a sender for as long as any of their transactions is pending.
 #[derive(Debug, Default)]
 struct Sender {
+    /// The weight of their [uploads](is_upload) that go as ordinary transactions.
+    uploads: Units,
     transactions: u32,
     bulky: u32,
     defences: Vec<Defence>,
@@ -341,6 +349,10 @@ impl Contents {
         transaction.size_bytes() > BULKY_BYTES || sender.is_some_and(|sender| sender.bulky > 0)
     }
 
+    pub(super) fn uploads_of(&self, sender: Address) -> Units {
+        self.senders.get(&sender.0).map_or(Units::ZERO, |sender| sender.uploads)
+    }
+
     /// The first record that holds a pending transaction.
     pub(super) fn first_record(&self) -> Option<Location> {
         self.records.keys().next().copied()
@@ -479,6 +491,9 @@ impl Contents {
         let add = |sum| if sign > 0 { sum + pending.reserved } else { sum - pending.reserved };
         let sender = &mut self.senders[sender];
         sender.reserved = add(sender.reserved);
+        if pending.class.kind() == BatchKind::Ordinary && is_upload(&pending.transaction) {
+            sender.uploads.0 = sender.uploads.0.strict_add_signed(sign * pending.weight.0 as i64);
+        }
         if matches!(pending.transaction.body().action, Action::Cancel { .. }) {
             sender.reserved_by_cancels = add(sender.reserved_by_cancels);
         }

@@ -13,6 +13,9 @@ const POOL_BLOCKS: u64 = 2;
 /// A follower whose upstream is full may still hold one part in this many of a block, so that a flood
 /// through other followers does not shut out the few senders of this one.
 const SURE_PARTS: u64 = 32;
+/// A node holds one sender's large and dear calls up to one part in this many of the heaviest valid block, or in the second of the capacity.
+/// Handling them takes effort from a block's other calls, which would have to wait.
+const UPLOAD_PARTS: [u64; 2] = [8, 4];
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
 const CONGESTED_SLOTS: u64 = 2;
 /// A queue that the window has held up for this long is no mere burst. The node then takes only as
@@ -116,6 +119,8 @@ pub(crate) struct Budgets {
     pub(crate) ordinary_weight: Units,
     /// The same when a client sends one.
     pub(crate) clients_weight: Units,
+    /// The most of that for one sender's uploads.
+    pub(crate) uploads_weight: Units,
     /// What the links will soon have drained. A follower is not refused for these, but slowed.
     pub(crate) ordinary_bytes: usize,
     pub(crate) bulky_bytes: usize,
@@ -142,6 +147,10 @@ impl Budgets {
         Self {
             ordinary_weight: Units(most),
             clients_weight: Units(if measures.is_upstream_full { most.min(sure) } else { most }),
+            uploads_weight: Units(
+                (params.ordinary_units.0 / UPLOAD_PARTS[0])
+                    .min(measures.capacity.0 / UPLOAD_PARTS[1]),
+            ),
             ordinary_bytes: ordinary.room_bytes(ORDINARY_QUEUE_MS),
             bulky_bytes: measures.bulky.room_bytes(BULKY_QUEUE_MS),
             waiting_bytes: measures.keepers_bytes,
