@@ -1,6 +1,7 @@
 //! A connected majority goes on at the pace that it can carry, and nodes admit no more than that.
 
 mod crowd;
+mod disturbances;
 mod forewords;
 mod full_blocks;
 mod lost_proposals;
