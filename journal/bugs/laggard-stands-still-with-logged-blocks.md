@@ -1,18 +1,17 @@
-# F3123: a producer that has fallen behind stands at one block for minutes
+# F3123 and F3287: a producer asks for a lost proposal for ever
 
-**It is open, and its cause is not known.** It was seen once. Nothing was lost, and the producer answered that it was behind.
+**Found by** [the large day on four cores](../large-day-for-0.6.0.md#four-cores), where it was not traced, and then by a model-run test of 0.6.0.
 
-**Found by** [the large day on four cores](../large-day-for-0.6.0.md#four-cores), with the node of `833a86a7`.
+**How it showed.** On the large day a producer fell about 20 blocks behind during a list's upload, and then stood at block 1,089 for nine minutes, with 60 peers that had the next block.
+It received about 40 kB a second, and no thread was busy. In the end it fetched four batches and went on by itself.
 
-**How it showed.** The producer's host withheld 57% of its cores. While the list was uploaded it fell about 20 blocks behind, and then stood at block 1,089 for nine minutes, while the chain went on to 1,360.
-It logged "not ready: catching up to block" with 60 peers. The four that were asked all had block 1,090.
+The test had 13 producers, one of them 130 ms away, which had once fetched large batches. It missed two batches of a proposal whose leader then died, and stood still for as long as it was watched.
 
-**What was measured.** Until then it had been loading blocks from its own log to run them, so it had logged blocks ahead of its execution. Its last jobs were two executions and one commit.
-After that no job loaded, ran, wrote or committed a block. It held no batches, received about 40 kB a second, and no thread was busy. It logged no warning but the one above.
-The two changes of producers came over two minutes later, so they are not the cause.
+**Cause.** The proposal that lost stayed wanted, and its stripes got empty replies. Only the requests beside the stripes counted failures, and none of those is sent while a large batch is thought to be on its way.
+So each empty reply was followed by the same request to the next peer, and the block that won never had room in the pipes. That fits all that was measured on the large day, but that run was not repeated.
 
-**It went on by itself.** It had fetched no batch and logged no block for 542 s. Then it fetched four batches, logged four blocks, and ran those up to 1,099. It was restarted 22 s later, and not watched until it had caught up.
+**A wrong guess** was that the blocks had lain in the producer's log, and that a restart had ended it.
 
-**A wrong guess** was that the restart had ended it, and that the blocks had lain in its log all along. The samples of those last 22 s show otherwise.
+**Fix.** An empty stripe counts as a failure, so a block gets no more stripes after two. Certified blocks are also asked for first.
 
-**Where to look.** Block 1,091 probably lacked those four batches, while 1,090 had run and had no certificate of its own. So the suspects are `sync/fetch.rs` and `sync/pipes.rs`. Reading them did not show a way to stop asking.
+**Test.** [`limits/lost_proposal_starves_fetching`](../../tests/regression/cases/limits/lost_proposal_starves_fetching.py), and `lost_proposals.rs` in `crates/sim/tests/backlogs`. Without the fix the simulated producer stood still in three tries of six.
