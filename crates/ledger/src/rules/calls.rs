@@ -50,6 +50,8 @@ pub(crate) struct CallRules {
     pub(crate) repays_lines: bool,
     /// Whether every second block gives its spare units by stake, whatever the tips.
     pub(crate) favours_stakes: bool,
+    /// Whether a call leaves a kept place to an earlier one that waits for it in the same line.
+    pub(crate) keeps_order_for_kept_places: bool,
     /// Whether a top-up fails if it buys units at a pinned price above its `max_price`.
     pub(crate) limits_top_ups: bool,
 }
@@ -67,6 +69,7 @@ pub(super) const SEVENTH: CallRules = CallRules {
     views_refresh_funds: false,
     repays_lines: true,
     favours_stakes: true,
+    keeps_order_for_kept_places: true,
     limits_top_ups: true,
     ..SIXTH
 };
@@ -90,6 +93,7 @@ impl CallRules {
             extends_all_long_work: false,
             repays_lines: false,
             favours_stakes: false,
+            keeps_order_for_kept_places: false,
             limits_top_ups: false,
         }
     }

@@ -171,6 +171,25 @@ fn a_reservation_waits_for_a_place_only_where_a_block_has_no_room_for_its_step()
 }
 
 #[test]
+fn a_kept_place_that_a_cancel_frees_goes_to_the_call_that_waited_for_it() {
+    for (rules, keeps_order) in [(Rules::SIXTH, false), (Rules::SEVENTH, true)] {
+        let mut chain = funded_under(rules, Params { max_live: 4, ..Params::default() });
+        let [held, wanted] = puppets(&mut chain, 2, 0)[..] else { unreachable!() };
+        chain.reserve(&[held, wanted]);
+        let holder = send(&mut chain, alice(), script().forever().on(held));
+        fill_places(&mut chain, 0);
+        let long = script().idle(5_000).on(wanted);
+        let earlier = send(&mut chain, alice(), long.clone());
+        chain.block();
+        let nonce = chain.receipt(holder).unwrap().nonce;
+        chain.send(alice(), Action::Cancel { nonce });
+        let later = send(&mut chain, bob(), long);
+        let [earlier, later] = [earlier, later].map(|id| chain.wait(id).call().unwrap().started);
+        assert_eq!(earlier < later, keeps_order);
+    }
+}
+
+#[test]
 fn a_call_that_tips_stays_ahead_of_later_ones_that_do_not_outbid_it_until_one_is_topped_up() {
     let (mut chain, contract) = one_puppet(0);
     let payout = send(&mut chain, alice(), tipped(script().idle(500_000).on(contract), 1));

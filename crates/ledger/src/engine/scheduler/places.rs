@@ -200,11 +200,29 @@ pub(crate) fn has_open_place(world: &mut World) -> Result<bool> {
     Ok(free > idle_reservations(world)?)
 }
 
+/// Whether an earlier call of the same line waits for the place that is kept for both.
+fn follows_a_claim(world: &mut World, call: &Prepaid) -> Result<bool> {
+    if !world.rulebook.calls.keeps_order_for_kept_places {
+        return Ok(false);
+    }
+    for lane in [Lane::Long, Lane::Large] {
+        if let Some(line) = world.lines.line_mut(call.contract)?
+            && let Some((_, head)) = line.lane_mut(lane).head()?
+            && head.call.arrival() < call.arrival()
+            && let sender = head.call.sender
+            && world.reservation(call.contract, sender)?.is_some()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Whether a call that has proved long may become a computation. Unless it has been `granted` an
 /// open place, it takes one only if no call waits for what it needs.
 pub(crate) fn finds_place(block: &mut Block, call: &Prepaid, granted: bool) -> Result<bool> {
     let (world, free_bytes) = (&mut block.world, block.free_pool_bytes);
-    if has_own_place(world, call.contract, call.sender)? {
+    if has_own_place(world, call.contract, call.sender)? && !follows_a_claim(world, call)? {
         return Ok(true);
     }
     let pooled_bytes = call.pooled_bytes(&world.charter.params);
