@@ -28,8 +28,8 @@ The new stories also showed a false alarm. One laggard's card from the epoch bef
 
 ## Marks of 0.4.0
 
-Data of 0.4.0 whose mark was deleted looks exactly like data whose container was replaced in the upgrade. The node tells them apart by whether it runs in a container, and only for a log that 0.4.0 could have written.
-The verdict is not saved, so a wrong one is undone by one start with the right folder or with `--marks none`. In a container only the runbook's file `COPY` helps.
+Data of 0.4.0 whose mark was deleted looks exactly like data whose container was replaced in the upgrade. The node tells them apart by whether it runs in a container, and only for a log that no later release has indexed.
+The first version looked only at the log's rules, and made sound disks of 0.6.0 blank (F3403). The disk is not marked as blank, so a wrong verdict is undone by one start with the right folder or with `--marks none`. In a container only the runbook's file `COPY` helps.
 
 ## What finds them
 

@@ -27,7 +27,7 @@ pub use self::card::{SavedCard, begin_timeline, draw_card, saved_card, void_card
 use self::claim::Claim;
 pub(crate) use self::mark::Era;
 use self::mark::Marks;
-pub use self::mark::{MarkPlace, expect_no_mark};
+pub use self::mark::{MarkPlace, expect_no_mark, has_noted_mark};
 use crate::votes::{self, Saved, VoteFile};
 use crate::{LogError, StoreError};
 

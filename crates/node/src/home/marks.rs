@@ -14,7 +14,7 @@
 //! as long as its home. Later it only warns. A devnet is exempt.
 //!
 //! Release 0.4.0 kept marks too, but did not note that in the data. So its data must find a mark, unless that
-//! release ran in a container, whose own layer is gone with the upgrade. Other data gets the file `MARKS-NOTED`.
+//! release ran in a container, whose own layer is gone with the upgrade. The file `MARKS-NOTED` keeps that verdict.
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -22,10 +22,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use marrowgate_disk::{Disk, FsDisk, identity_of, user_state_folder};
-use marrowgate_replica::trust::{MarkPlace, expect_no_mark};
-use marrowgate_store::{BlockLog, StoreError, Version};
-use marrowgate_types::{Address, Genesis, Hash, Rules, encode};
+use marrowgate_disk::{Disk, FsDisk, identity_of, if_found, user_state_folder};
+use marrowgate_replica::trust::{MarkPlace, expect_no_mark, has_noted_mark};
+use marrowgate_store::{BlockLog, StoreError};
+use marrowgate_types::{Address, Genesis, Hash, encode};
 use rustix::fs::{major, minor, stat, statfs};
 
 use super::{Home, HomeError, at, exists, save};
@@ -119,25 +119,44 @@ impl Home {
             },
         }
         let outside = places.last_mut().filter(|it| it.is_outside_home && !is_devnet);
-        let noted = self.data().join(NOTED);
-        match outside {
-            _ if exists(&noted)? => {}
-            Some(place) if self.may_be_of_0_4_0()? && !self.is_volume_of_a_container() => {
-                place.is_expected = true;
+        if self.expects_mark_of_0_4_0(outside.is_some())?
+            && let Some(place) = outside
+        {
+            place.is_expected = true;
+            if !has_mark(place) {
                 // The operator may have named a folder only now.
-                let usual =
-                    default_folder().ok().filter(|it| it.metadata().is_ok() && !has_mark(place));
-                places.extend(usual.and_then(|it| place_in(&it).ok()).filter(has_mark));
+                let usual = default_folder().ok().filter(|it| it.metadata().is_ok());
+                match usual.and_then(|it| place_in(&it).ok()).filter(has_mark) {
+                    Some(usual) => places.push(usual),
+                    None => tracing::warn!(
+                        "release 0.4.0 has voted on this data, and its mark is gone. If that release could keep none, \
+                         and this home was not rolled back, start once with --marks none"
+                    ),
+                }
             }
-            _ => self.prepare_data().and_then(|()| save(&noted, ""))?,
         }
         Ok(places)
     }
 
-    /// Whether a release that keeps marks has voted here, and the log is one that 0.4.0 could have written.
-    fn may_be_of_0_4_0(&self) -> Result<bool, HomeError> {
-        let version = BlockLog::version_on(&self.open_disk()?).map_err(StoreError::from)?;
-        Ok(exists(&self.0.join(NAME_IN_HOME))? && version == Version::of(Rules::FOURTH))
+    /// Whether the data must find a mark that it has not noted, if there `is_kept` one at all. The first
+    /// verdict is saved, since a start leaves the traces of a later release.
+    fn expects_mark_of_0_4_0(&self, is_kept: bool) -> Result<bool, HomeError> {
+        let (disk, file) = (self.open_disk()?, self.data().join(NOTED));
+        let saved = if_found(fs::read(&file)).map_err(at(&file))?.map(|it| !it.is_empty());
+        let is_expected = is_kept
+            && !has_noted_mark(&*disk)?
+            && match saved {
+                Some(saved) => saved,
+                None => {
+                    exists(&self.0.join(NAME_IN_HOME))?
+                        && !self.is_volume_of_a_container()
+                        && BlockLog::may_be_of_0_4_0(&disk).map_err(StoreError::from)?
+                }
+            };
+        if saved != Some(is_expected) {
+            save(&file, if is_expected { "0.4.0 has left a mark\n" } else { "" })?;
+        }
+        Ok(is_expected)
     }
 
     fn is_volume_of_a_container(&self) -> bool {

@@ -80,6 +80,12 @@ impl Listing {
         Ok(listing)
     }
 
+    /// Whether any was saved by release 0.5.0 or a later one.
+    pub(super) fn has_recent(listings: &Numbered) -> Result<bool, LogError> {
+        let load = |segment| load_record(&*listings.disk, &listings.name(segment), FORMAT);
+        Ok(listings.list()?.into_iter().any(|it| matches!(load(it), Ok(Some(_)))))
+    }
+
     pub(super) fn save(&self, listings: &Numbered, segment: u64) -> Result<(), LogError> {
         Ok(save_record(&*listings.disk, &listings.name(segment), FORMAT, &encode(self))?)
     }

@@ -49,6 +49,8 @@ use crate::{HeldBatch, LogError, Version, intact};
 
 const FORMAT: Format = Format { magic: *b"MGBL", version: Version::FIRST.0 };
 
+const LISTINGS: &str = "index-";
+
 /// A block without its batches.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Header {
@@ -168,6 +170,12 @@ impl BlockLog {
         })
     }
 
+    /// Whether nothing in the log on `disk` shows that a later release than 0.4.0 has opened it.
+    pub fn may_be_of_0_4_0(disk: &Arc<dyn Disk>) -> Result<bool, LogError> {
+        let listings = Numbered { disk: disk.clone(), prefix: LISTINGS };
+        Ok(Self::version_on(disk)? == Version::FIRST && !Listing::has_recent(&listings)?)
+    }
+
     /// Opens the log, and lists the bodies that are later than its last final block, or lie in
     /// segment `needed` or a later one. New records go to segment `at_least` or a later one.
     pub fn open(
@@ -177,7 +185,7 @@ impl BlockLog {
         at_least: u64,
     ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
         let named = |prefix| Numbered { disk: disk.clone(), prefix };
-        let (segments, listings) = (segments_on(disk), named("index-"));
+        let (segments, listings) = (segments_on(disk), named(LISTINGS));
         let mut version = Version::FIRST;
         let (mut index, mut files, mut bodies) = (Index::default(), BTreeMap::new(), Vec::new());
         // These are kept apart, so that no final mark has to pass over all of them.

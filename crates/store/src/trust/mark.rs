@@ -131,7 +131,7 @@ impl Marks {
         places: &[MarkPlace],
         owner: Hash,
     ) -> Result<Self, StoreError> {
-        let is_kept = data.find(KEPT).map_err(LogError::io(KEPT))?.is_some();
+        let is_kept = has_noted_mark(&**data)?;
         let (mut found, mut has_outside) = (Vec::new(), false);
         for place in places {
             for name in place.earlier_names.iter().chain([&place.name]) {
@@ -205,9 +205,14 @@ impl Marks {
     }
 }
 
+/// Whether `data` says that it has a mark outside its home.
+pub fn has_noted_mark(data: &dyn Disk) -> Result<bool, StoreError> {
+    Ok(data.find(KEPT).map_err(LogError::io(KEPT))?.is_some())
+}
+
 /// Lets the next start do without a mark outside the home, though there has been one.
 pub fn expect_no_mark(data: &dyn Disk) -> Result<(), StoreError> {
-    if data.find(KEPT).map_err(LogError::io(KEPT))?.is_some() {
+    if has_noted_mark(data)? {
         data.remove(KEPT).map_err(LogError::io(KEPT))?;
     }
     Ok(())

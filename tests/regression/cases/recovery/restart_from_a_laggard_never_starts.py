@@ -16,14 +16,16 @@ seconds", and that only blocks after the base are lost.
 
 One of five producers gets a twenty-fifth of its time until it is 60 blocks behind. Then the power fails, and
 the other four lose their disks. The operators take the manual's steps 1 to 4. With --control it is 5 behind.
+With --upgraded the laggard has run 0.6.0, which logged no certificates, and this release makes the restart.
 """
 
 import shutil
 import signal
+import sys
 import threading
 import time
 
-from harness.case import CONTROL, broken, say, until, verdict
+from harness.case import BINARY, CONTROL, broken, say, sixth_release, until, verdict
 from harness.modules import SPIN, module
 from harness.net import Net
 from harness.runbook import assemble, card, gather, join
@@ -31,7 +33,8 @@ from harness.signing import Account, call
 
 SLOW, BEHIND = 4, 5 if CONTROL else 60
 
-net = Net(5, sets=["block_units=10000000", "ordinary_units=24000000"])
+first = sixth_release() if "--upgraded" in sys.argv else BINARY
+net = Net(5, sets=["block_units=10000000", "ordinary_units=24000000"], binary=first)
 sender = Account(net)
 sender.send(call(sender.deploy(module(SPIN)), "main", units=10**10, tip=1))
 
@@ -67,6 +70,7 @@ say(f"it has run block {height(SLOW)}, and {net.height()} is final")
 over.set()
 starver.join()
 net.kill(*range(5))
+net.binary = BINARY
 for i in range(4):
     shutil.rmtree(net.home(i) / "data")
 

@@ -38,6 +38,11 @@ for i, (files, mark) in enumerate(snapshots):
     roll_back(net, i, files)
     (net.home(i) / "last-vote").write_bytes(mark)
     net.start(i)
-goes_on = net.reach(height, seconds=20)
+# A start leaves the traces of this release, which must not end the doubt.
+net.reach(height, seconds=8)
+net.stop()
+for i in producers:
+    net.start(i)
+goes_on = net.reach(height, seconds=12)
 say(net.states(), "on timeline", net.get("/v1/status").get("timeline"), net.log(0, 3))
 verdict(goes_on and not net.balance(payee), "a final block was replaced", "the producers wait")
