@@ -21,6 +21,9 @@ use crate::{BlockStore, Lookup, Seal, forget};
 /// This many of the last blocks are unpacked into the log too, so that a restored node finds their
 /// transactions by id. The log's index is held in memory, so it cannot have them all.
 const LOGGED_BLOCKS: u64 = 65_536;
+/// So are this many up to each restart's base. A backup of the timeline that ended there counts only that far,
+/// and only the log keeps the certificates that prove it.
+const BLOCKS_TO_A_BASE: u64 = 1_024;
 
 /// One part of a parcel.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -98,8 +101,8 @@ pub struct Unpacker {
     blocks: BlockStore,
     /// The heights of the blocks that will be added.
     heights: Ranges,
-    /// The blocks after this one are logged.
-    logs_after: u64,
+    /// The heights of those that are logged.
+    logged: Ranges,
     /// The last block that was added, and its hash.
     last: Height,
     parent: BlockHash,
@@ -120,10 +123,15 @@ impl Unpacker {
     ) -> Result<Self, Flaw> {
         let (log, _) = BlockLog::open(disk, setup.genesis.chain(), u64::MAX, 0)?;
         let recent = heights.last().unwrap_or(0).saturating_sub(LOGGED_BLOCKS);
+        let mut logged = Ranges::from(
+            recent.min(checkpoint.0.saturating_sub(1)) + 1..=heights.last().unwrap_or(0),
+        );
+        let bases = setup.lineage.restarts().map(|it| it.base.height.0);
+        logged.extend(bases.map(|base| base.saturating_sub(BLOCKS_TO_A_BASE)..=base));
         Ok(Self {
             blocks: BlockStore::open(disk, log, &setup.reader())?,
             heights,
-            logs_after: recent.min(checkpoint.0.saturating_sub(1)),
+            logged,
             last: Height::ZERO,
             parent: setup.genesis.hash(),
             must_log_next: false,
@@ -186,7 +194,7 @@ impl Unpacker {
         if let Some(draft) = &mut self.draft {
             draft.add(&store, &block.block, packed)?;
         }
-        if height.0 > self.logs_after || self.draft.is_none() || self.must_log_next {
+        if self.logged.contains(height.0) || self.draft.is_none() || self.must_log_next {
             let log = self.blocks.log();
             log.confirm(&block, log.write_block(block.block.clone(), &block.batches, false)?)?;
             self.must_log_next = block.certificate.is_none();

@@ -284,6 +284,33 @@ fn parcels_keep_the_blocks_between_an_old_gap_and_the_end_of_their_segment() {
 }
 
 #[test]
+fn parcels_that_run_far_past_a_restarts_base_restore_the_blocks_up_to_it() {
+    let mut net = chain(100);
+    let nightly = back_up(&mut net, 0);
+    net.run_slots(30);
+    let (last, blocks) = (net.final_height(0), net.replica(0).block_store());
+    let item = |height| match blocks.item(Height(height)) {
+        Ok(Lookup::Found((_, item))) => encode(&item),
+        _ => panic!("no {height}"),
+    };
+    let parcel = Vec::from_iter((1..=last).flat_map(item));
+    lose_producers(&mut net);
+    let base = restore(&net, 0, &[&nightly], Choices::default()).unwrap().final_height;
+    net.restart_chain(0..FOLLOWER);
+
+    // The base is old beside a far later block, of which only the height is needed.
+    let (disk, far) = (MemDisk::new(), 1_000_000);
+    let heights = Ranges::from_iter([1..=last, far..=far]);
+    let setup = net.nodes[0].config.backup_setup();
+    let mut unpacker = Unpacker::new(&shared(&disk), &setup, heights, Height(far)).unwrap();
+    unpacker.add(&parcel).unwrap();
+    unpacker.finish().unwrap();
+    let sources = vec![source(&net, &disk)];
+    let plan = Restore::plan(&shared(&MemDisk::new()), &setup, sources, Choices::default());
+    assert_eq!(plan.unwrap().run().unwrap().final_height, base);
+}
+
+#[test]
 fn backups_of_two_branches_are_not_merged() {
     let (mut net, mut lost) = (chain(4), chain(4));
     lost.pay(0, ALICE, 7);
