@@ -25,4 +25,6 @@ Those are [counted apart](pruned-producer-unready-at-every-start.md), and last a
 
 **Since then** what was left open has been fixed by [holders' ranges and an offline restore](../restore.md).
 
-**Open again.** Before 0.6.0 the case with `--all` failed twice, and once more with the binary of 0.5.0. CI does not run it, and the cause was not traced.
+**Open again.** Before 0.6.0 the case with `--all` failed twice, and once more with the binary of 0.5.0. CI does not run it.
+On 0.6.0 the blocks are in fact sealed and shared out, and another producer gave a block's `/raw` after the only holder had been killed.
+What the case asks for is `/v1/blocks/H`, which needs the receipts. The others hold those as unverified, and cannot compute them again without block 1, so only the first holder serves them.
