@@ -174,12 +174,15 @@ impl Story {
     ) -> Checked<Option<(Assembled, Choices)>> {
         let mut choices = Choices::default();
         let (standing, size) = (self.run.cluster.standing().timeline(), self.run.size());
-        // The card of a producer whose removal is decided does not count, since that one does not stay.
+        // Only those who stay count, and not one whose removal the base has decided or carried out.
         let Cluster { audit, nodes, .. } = &self.run.cluster;
         let stays = |&at: &usize| {
             let removal = Some(Change::RemoveProducer(nodes[at].config.key.address()));
             let latest = cards.iter().map(|it| &it.holdings).max_by_key(|it| it.block.round);
-            latest.is_none_or(|it| it.decided != removal)
+            let has_seat = |block| {
+                audit.committees_after(block).last().is_none_or(|it| it.has(ProducerId(at as u16)))
+            };
+            latest.is_none_or(|it| it.decided != removal && has_seat(it.block))
         };
         let staying = Vec::from_iter(sound.iter().copied().filter(stays));
         let is_sound = !sound.is_empty()
