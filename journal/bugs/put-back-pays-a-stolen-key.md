@@ -6,6 +6,6 @@
 
 **Cause.** Where the register did not know a record's address, the command fell back on the id in silence.
 
-**Fix.** It refuses an address that the register has never had, and names the member. An account that was given out after a loss needs no such proof.
+**Fix.** It refuses an address that the register has never had, and names the member. An account that was given out since the last loss needs no such proof.
 
 **Test.** [`losses/put_back_pays_a_stolen_key`](../../tests/regression/cases/losses/put_back_pays_a_stolen_key.py).

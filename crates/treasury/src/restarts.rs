@@ -1,12 +1,12 @@
 //! The chain's restarts, as far as they matter to a treasury: which of them have lost blocks.
 
 use marrowgate_client::Client;
-use marrowgate_types::{Height, Timeline};
+use marrowgate_types::{Address, Height, Timeline};
 
 use crate::Error;
 
 /// The numbers below this are for the accounts that are given out before any loss.
-pub(crate) const FIRST_AFTER_LOSS: u32 = 1 << 26;
+const FIRST_AFTER_LOSS: u32 = 1 << 26;
 
 /// A restart on this chain's history.
 #[derive(Debug, Clone, Copy)]
@@ -53,6 +53,15 @@ impl Restarts {
         let has_begun = self.past.last().is_some_and(|it| it.timeline == self.present);
         let unknown = (!is_ancestor || !has_begun).then_some(Height::ZERO);
         later.iter().find_map(|it| it.loss).or(unknown).filter(|_| then != self.present)
+    }
+
+    /// Whether `address` is an account that was given out since the last loss, and so after anything that is lost.
+    pub(crate) fn is_given_since_last_loss(&self, address: Address) -> bool {
+        let firsts = self.first_accounts();
+        let ([_, .., first], Some((_, number))) = (&firsts[..], address.as_member()) else {
+            return false;
+        };
+        (*first..end_of_stretch(&firsts, *first)).contains(&number)
     }
 
     /// The number from which each stretch of the history has given out accounts, oldest first.

@@ -11,14 +11,13 @@ use super::fund::numbers;
 use super::returns::is_put_back;
 use super::{BankError, Entry, Fund, Payout, Record, Records, Reference, Result, Returns};
 use crate::list::IDS_PER_VIEW;
-use crate::restarts::FIRST_AFTER_LOSS;
-use crate::{Digest, Due, Error, ListRow, Order, Payee, Payment, Upload};
+use crate::{Digest, Due, Error, ListRow, Order, Payee, Payment, Restarts, Upload};
 
 /// The record of the lost payout `id`, and what pays it again. With `by_ids`, the treasurer vouches that each id
 /// means the same person as it did, even if they have another number now.
 pub async fn put_back(
     fund: &impl Fund,
-    records: &Records,
+    (records, restarts): (&Records, &Restarts),
     id: &str,
     by_ids: bool,
 ) -> Result<(Record, Payout)> {
@@ -38,7 +37,7 @@ pub async fn put_back(
                 Err(_) if is_dividend => Due::ListedDividend,
                 Err(_) => Due::Listed,
             };
-            of_members(fund, &record, due, by_ids).await?
+            of_members(fund, (&record, restarts), due, by_ids).await?
         }
     };
     payout.is_put_back = true;
@@ -70,7 +69,12 @@ async fn of_returns(fund: &impl Fund, record: &Record, origin: Digest) -> Result
     Ok(payout)
 }
 
-async fn of_members(fund: &impl Fund, record: &Record, due: Due, by_ids: bool) -> Result<Payout> {
+async fn of_members(
+    fund: &impl Fund,
+    (record, restarts): (&Record, &Restarts),
+    due: Due,
+    by_ids: bool,
+) -> Result<Payout> {
     let payees = async |ids: Vec<&str>| {
         fund.view::<(u64, Vec<Payee>)>("payees", &(None::<Order>, ids)).await
     };
@@ -119,7 +123,7 @@ async fn of_members(fund: &impl Fund, record: &Record, due: Due, by_ids: bool) -
                     if at_address.is_none()
                         && !(by_ids
                             || former.contains(&entry.address)
-                            || is_new_account(address)) =>
+                            || restarts.is_given_since_last_loss(address)) =>
                 {
                     rekeyed.push(format!("{:?} at {}", entry.id, entry.address));
                 }
@@ -133,9 +137,4 @@ async fn of_members(fund: &impl Fund, record: &Record, due: Due, by_ids: bool) -
         return Err(BankError::Strangers(strangers));
     }
     if rekeyed.is_empty() { Ok(payout) } else { Err(BankError::UnknownKeys(rekeyed)) }
-}
-
-/// Whether it is an account that was given out after a loss.
-fn is_new_account(address: Address) -> bool {
-    address.as_member().is_some_and(|(_, number)| number >= FIRST_AFTER_LOSS)
 }

@@ -426,8 +426,9 @@ impl Town {
     }
 
     fn put_back(&mut self, id: &str, may_die: bool) -> Outcome {
-        let attempt =
-            |town: &Self, by_ids| block_on(put_back(&town.now.chain, &town.records, id, by_ids));
+        let attempt = |town: &Self, by_ids| {
+            block_on(put_back(&town.now.chain, (&town.records, &Restarts::NONE), id, by_ids))
+        };
         let mut found = attempt(self, false);
         if let Err(BankError::Strangers(_)) = found {
             self.give_ids(self.intents[&self.filed[id]].ids.clone());

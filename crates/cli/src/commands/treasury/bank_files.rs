@@ -121,7 +121,9 @@ pub(super) async fn put_back(args: PutBack, global: &Global) -> anyhow::Result<(
         return desk.report_paid(paid).await;
     }
     let records = bank_payout::records(&desk.books, global).await?;
-    let (record, payout) =
-        bank::put_back(fund, &records, &args.id, args.by_ids).await.context("nothing was sent")?;
+    let restarts = Restarts::read(&desk.books.client).await?;
+    let (record, payout) = bank::put_back(fund, (&records, &restarts), &args.id, args.by_ids)
+        .await
+        .context("nothing was sent")?;
     bank_payout::put(&desk, (&payout, Some((&record, args.novelties))), &args.title).await
 }
