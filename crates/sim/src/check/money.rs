@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_ledger::costs::FREE_LOSER_BYTES;
-use marrowgate_ledger::{CallReceipt, Cause, Kind, Ledger, Receipt, State, Status};
+use marrowgate_ledger::{CallReceipt, Cause, Kind, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_treasury::{Member, Order, PaymentKind, without_basis};
 use marrowgate_types::{
@@ -57,9 +57,6 @@ pub(super) struct Money {
     /// The calls in the order in which blocks first held them.
     places: BTreeMap<TxId, usize>,
     running: BTreeSet<TxId>,
-    has_treasury: bool,
-    /// Whether a restart has declared a loss since the treasury was made. Nobody here reconciles it.
-    is_on_hold: bool,
 }
 
 impl Money {
@@ -88,8 +85,6 @@ impl Money {
             cancels: Vec::new(),
             places: BTreeMap::new(),
             running: BTreeSet::new(),
-            has_treasury: false,
-            is_on_hold: false,
         }
     }
 
@@ -106,8 +101,6 @@ impl Money {
         if block.block.handover.as_ref().is_some_and(|it| it.restart().is_some()) {
             self.wanted.clear();
         }
-        let loss = Ledger::loss_in(block.block.rules, block.block.handover.as_deref());
-        self.is_on_hold |= self.has_treasury && loss.is_some();
         for receipt in &block.outcome.receipts {
             let id = receipt.id;
             self.accounts.count_fee(receipt)?;
@@ -318,13 +311,6 @@ impl Money {
                 return Ok(());
             }
             *code = if cause.is_none() { new } else { replaces };
-        }
-        self.has_treasury |=
-            cause.is_none() && call.contract == Setup::treasury().fund && call.method == "init";
-        if self.is_on_hold && dividend(call).is_some_and(|it| !self.dividends.contains(&it.id)) {
-            let is_held = cause.is_some_and(|it| it.to_string().contains("on hold"));
-            demand!(is_held, P7Money, "dividend {id} ended with {cause:?} after a loss");
-            return Ok(());
         }
         let has_lapsed = cause.map(|cause| cause.to_string().contains("has lapsed"));
         demand!(

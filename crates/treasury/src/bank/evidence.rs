@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use marrowgate_types::Hash;
+use marrowgate_types::{Amount, Hash};
 
 use super::reconcile::{Facts, Reconciler, Subject, place};
 use super::returns::{each_numbered, is_put_back};
 use super::{
     BankError, FileId, Findings, Fund, Records, Reference, Report, Result, Returned, files, fund,
 };
-use crate::{Order, Payment, Reader, Row};
+use crate::{Digest, Order, Payment, Reader, Row};
 
 /// All that is known of what the bank did with a payout.
 pub struct Evidence {
@@ -67,6 +67,14 @@ impl Evidence {
         })
         .await?;
         Ok(Self { facts, reports })
+    }
+
+    /// That of one `report` for a made-up payout with this `seal`: one file of so many `rows`, each of `amount`.
+    /// It needs no chain, so the fuzzer can reach the reconciler.
+    pub fn made_up(report: Report, seal: Digest, rows: u64, amount: Amount) -> Self {
+        let files = vec![(1..=rows, (1..=rows).map(|_| amount).sum())];
+        let due = (1..=rows).map(|row| (row, amount)).collect();
+        Self { facts: Facts { seal, files, due, ..Facts::default() }, reports: vec![report] }
     }
 
     /// What the new report has shown beside what a treasurer has `named`, and the rows that may be credited for it.
