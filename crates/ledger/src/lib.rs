@@ -69,5 +69,6 @@ pub use world::charter::MAX_RESERVATIONS;
 pub use world::facts::{Halt, MAX_HALTS};
 pub use world::guardians::{Batch, FeeAllowance};
 pub use world::keyrings::{MAX_KEYS, WaitingChange};
+pub use world::layers::Paid;
 pub use world::terms::Board;
 pub use world::upgrades::Approval;

@@ -12,14 +12,14 @@ use std::sync::Arc;
 use itertools::Itertools;
 use marrowgate_api::{AccountEntry, Change, Reason};
 use marrowgate_disk::Disk;
-use marrowgate_ledger::{Landing, Payments, Receipt, State};
+use marrowgate_ledger::{Landing, Paid, Payments, Receipt, State};
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Height, Timestamp};
 
 use super::flaws::{Flaws, start_of};
 use super::keys::{Holding, Rows, place_of};
 use super::page::EntryPosition;
-use super::payouts::{self, LARGE_CREDITS};
+use super::payouts;
 use crate::IndexError;
 use crate::index::{Hints, Location};
 
@@ -39,7 +39,7 @@ pub(super) struct Moves<'a> {
     /// What its sender attached.
     value: Amount,
     /// What its own contract paid.
-    pub(super) credits: &'a [(Address, Amount)],
+    pub(super) credits: Option<&'a Paid>,
     /// What contracts that called each other paid.
     payments: Cow<'a, [Payments]>,
     /// What the token's issuer minted and burned.
@@ -51,8 +51,14 @@ impl<'a> Moves<'a> {
     pub(super) fn of(landing: &'a Landing) -> impl Iterator<Item = Self> {
         let Landing { contract, value, ref credits, ref payments, attached, ref tokens, .. } =
             *landing;
-        let coins =
-            Self { token: None, contract, value, credits, payments: payments.into(), issued: None };
+        let coins = Self {
+            token: None,
+            contract,
+            value,
+            credits: Some(credits),
+            payments: payments.into(),
+            issued: None,
+        };
         // A contract that accepts tokens has an entry for them.
         let in_tokens = tokens.iter().map(|it| it.token).sorted().dedup().map(move |token| {
             let all = || tokens.iter().filter(move |it| it.token == token);
@@ -60,7 +66,7 @@ impl<'a> Moves<'a> {
                 token: Some(token),
                 contract,
                 value: attached.filter(|it| it.token == token).map_or(Amount::ZERO, |it| it.amount),
-                credits: all().find(|it| it.payer == contract).map_or(&[], |it| &it.credits),
+                credits: all().find(|it| it.payer == contract).map(|it| &it.credits),
                 payments: all().flat_map(|it| it.by_call.clone()).collect(),
                 issued: all().find(|it| it.payer == token).map(|it| (token, it.minted, it.burned)),
             }
@@ -78,7 +84,8 @@ pub(super) fn landed<'a>(
     late_memo: Option<&'a str>,
 ) -> impl Iterator<Item = (Address, u32, (Moved, Option<&'a str>))> {
     let Moves { contract, value, credits, issued, .. } = *moves;
-    let paid = credits.iter().map(|&(_, amount)| amount).sum();
+    let paid = credits.map_or(Amount::ZERO, Paid::total);
+    let credits = credits.and_then(payouts::small).unwrap_or_default();
     let payee = credits.first().filter(|_| credits.len() == 1).map(|&(to, _)| to);
     let (issuer, minted, burned) = issued.unwrap_or((contract, Amount::ZERO, Amount::ZERO));
     let own = [
@@ -88,7 +95,6 @@ pub(super) fn landed<'a>(
         (issuer, (Reason::Burned, Change::Out(burned), None)),
         (contract, (Reason::Payment, Change::Out(paid), payee)),
     ];
-    let credits = if credits.len() < LARGE_CREDITS { credits } else { &[] };
     let credits =
         credits.iter().map(|&(to, amount)| (to, (Reason::Payment, Change::In(amount), None)));
     let between_contracts = moves.payments.iter().flat_map(|Payments { payer, credits, memo }| {

@@ -3,6 +3,8 @@
 //! A row for each account would rewrite the whole tree, and no history could be read meanwhile. Groups
 //! are only appended. The price is that a history looks into each large payout, so small ones keep their rows.
 
+use itertools::Itertools;
+use marrowgate_ledger::{Fault, Paid};
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Address, Amount, encode};
 
@@ -14,19 +16,34 @@ use crate::index::Location;
 /// A payout to this many accounts is large.
 pub(super) const LARGE_CREDITS: usize = 100_000;
 const GROUP_CREDITS: usize = 128;
+/// So many groups go into the tree at once, which is up to 10 MB.
+pub(super) const SLICE_GROUPS: usize = 2_048;
 /// The row that lists a payout is this byte, and then the memo if its receipt had no room for that.
 const LISTED: u8 = 1;
 
 /// The bytes with which all its addresses begin, the rest of each address, and each amount.
 type Group = (Vec<u8>, Vec<u8>, Vec<Short>);
 
-/// The rows for `credits`, which are in the order of their addresses. A group's key ends in its last address.
+/// The credits of a payout that is not large.
+pub(super) fn small(paid: &Paid) -> Option<&[(Address, Amount)]> {
+    const { assert!(LARGE_CREDITS <= Paid::MOST_LISTED) };
+    paid.listed().filter(|it| it.len() < LARGE_CREDITS)
+}
+
+/// The rows of a large payout. A group's key ends in its last address.
 pub(super) fn rows(
     (token, place): (Option<Address>, Location),
-    credits: &[(Address, Amount)],
+    paid: &Paid,
     late_memo: Option<&str>,
-) -> impl Iterator<Item = (Vec<u8>, Option<Value>)> {
-    let groups = credits.chunks(GROUP_CREDITS).map(move |credits| {
+) -> impl Iterator<Item = Result<(Vec<u8>, Option<Value>), Fault>> {
+    let groups = paid.iter().batching(|credits| {
+        credits
+            .take(GROUP_CREDITS)
+            .collect::<Result<Vec<_>, _>>()
+            .map(|it| (!it.is_empty()).then_some(it))
+            .transpose()
+    });
+    let groups = groups.map_ok(move |credits| {
         let (first, last) = (credits[0].0.0, credits[credits.len() - 1].0.0);
         let shared = first[..31].iter().zip(last).take_while(|(one, other)| *one == other).count();
         let group: Group = (
@@ -36,8 +53,7 @@ pub(super) fn rows(
         );
         ([&Rows::Credits(token).key(place)[..], &last].concat(), Some(Value::new(encode(&group))))
     });
-    groups
-        .chain(credits.first().map(|_| (Rows::Payouts(token).key(place), Some(listing(late_memo)))))
+    groups.chain([Ok((Rows::Payouts(token).key(place), Some(listing(late_memo))))])
 }
 
 pub(super) fn listing(late_memo: Option<&str>) -> Value {

@@ -15,10 +15,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use marrowgate_ledger::{Landing, Ledger, Outcome, State};
+use marrowgate_ledger::{Landing, Ledger, Outcome, Paid, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup, Tip};
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
+use marrowgate_types::{Address, BlockRef, Genesis, Hash, Height, Ranges, Timestamp, encode};
 use parking_lot::Mutex;
 
 pub use self::rehearsal::Rehearsal;
@@ -30,7 +30,7 @@ use super::flaws::Flaws;
 use super::folder::Folder;
 use super::keys::{Holding, TIP, decoded, payment_key};
 use super::lines::{Line, LineWriter, lines_of};
-use super::payouts::{self, LARGE_CREDITS};
+use super::payouts;
 use super::stamps::{self, short};
 use crate::IndexError;
 use crate::index::{Index, Key, Location};
@@ -290,24 +290,47 @@ impl Replayer {
         let moves = landings.iter().map(|(id, landing)| (id, Vec::from_iter(Moves::of(landing))));
         let moves = BTreeMap::from_iter(moves);
         let ended = outcome.receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
-        let rows = ended.flat_map(|(ordinal, receipt)| {
+        let rows = ended.clone().flat_map(|(ordinal, receipt)| {
             let place = Location { height, ordinal };
             let memo = late_memos.get(&receipt.id).map(String::as_str);
             let rows = moves.get(&receipt.id).into_iter().flatten().flat_map(move |moves| {
-                let (token, large) =
-                    (moves.token, Some(moves.credits).filter(|it| it.len() >= LARGE_CREDITS));
-                let rows = landed(moves, receipt, memo).map(move |(address, number, noted)| {
-                    (
-                        payment_key(Holding { address, token }, place, number),
-                        Some(Value::new(encode(&noted))),
-                    )
-                });
-                rows.chain(payouts::rows((token, place), large.unwrap_or_default(), memo))
+                landed(moves, receipt, memo).map(move |(address, number, noted)| {
+                    let holding = Holding { address, token: moves.token };
+                    (payment_key(holding, place, number), Some(Value::new(encode(&noted))))
+                })
             });
             let log = landings.get(&receipt.id).and_then(|it| it.more_events.as_ref());
             rows.chain(events::rows(receipt, place, log))
         });
-        Ok(rows.chunks(SLICE_ROWS).into_iter().try_for_each(|it| self.payments.update(it))?)
+        rows.chunks(SLICE_ROWS).into_iter().try_for_each(|it| self.payments.update(it))?;
+        for (ordinal, receipt) in ended {
+            let memo = late_memos.get(&receipt.id).map(String::as_str);
+            for moves in moves.get(&receipt.id).into_iter().flatten() {
+                if let Some(paid) = moves.credits.filter(|it| payouts::small(it).is_none()) {
+                    self.note_payout((moves.token, Location { height, ordinal }), paid, memo)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Enters a large payout a slice at a time, so that the memory does not grow with its payees.
+    fn note_payout(
+        &mut self,
+        place: (Option<Address>, Location),
+        paid: &Paid,
+        late_memo: Option<&str>,
+    ) -> Result<(), IndexError> {
+        for slice in &payouts::rows(place, paid, late_memo).chunks(payouts::SLICE_GROUPS) {
+            self.payments.update(slice.collect::<Result<Vec<_>, _>>()?)?;
+            if self.ledger.store().dirty_bytes() >= DIRTY_BYTES {
+                // Without its tip, a tree that is saved on the way is not taken for the index.
+                let mut unfinished = self.payments.clone();
+                unfinished.remove(TIP)?;
+                self.ledger.store().checkpoint(&[&unfinished])?;
+            }
+        }
+        Ok(())
     }
 
     fn save(&mut self) -> Result<(), IndexError> {

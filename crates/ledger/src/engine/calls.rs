@@ -3,7 +3,7 @@
 //! Until it lands, a call changes no balance and no storage. While it is live its contract is
 //! locked, so the balance that it pinned can only have grown. Its landing is [checked](super::cover) all the same.
 
-use marrowgate_types::{Address, Amount, Fuel, Hash, Nonce, TxId};
+use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::engine::block::Block;
 use crate::engine::scheduler::giving_way::{self, Precedence};
@@ -13,7 +13,7 @@ use crate::runtime::host::{Effects, Host};
 use crate::runtime::nest::{Blocker, Nest, Nested, Staged};
 use crate::runtime::tokens::Purse;
 use crate::world::cancels::{Cancelled, MOST_AHEAD};
-use crate::world::layers::{Credits, MAX_DIRECT_CREDITS, Stage};
+use crate::world::layers::{MAX_DIRECT_CREDITS, Stage};
 use crate::world::lines::{Lane, NO_LINE, Turn};
 use crate::world::parked::Parked;
 use crate::world::prepaid::{Prepaid, Progress, least_fuel};
@@ -319,10 +319,12 @@ impl Block {
         }
         let (count, attached) = (more_events.count, call.tokens.as_deref().copied());
         if let Some(watcher) = self.ledger.clone().landing_watcher() {
-            let credits = self.list_credits(None, &effects.credits, effects.layer)?;
+            let credits =
+                self.world.accounts.layers.paid(&effects.credits, effects.layer, effects.paid)?;
             let tokens = effects.purses.iter().map(|purse| {
                 let &Purse { token, owner: payer, minted, burned, layer, .. } = purse;
-                let credits = self.list_credits(Some(token), &purse.credits, layer)?;
+                let layers = &mut self.world.accounts_in(Some(token))?.layers;
+                let credits = layers.paid(&purse.credits, layer, purse.spent - burned + minted)?;
                 let by_call = purse.by_call.clone();
                 Ok(TokenPayments { token, payer, credits, by_call, minted, burned })
             });
@@ -381,18 +383,6 @@ impl Block {
         let mut layers = effects.payouts().filter_map(|(token, _, layer)| Some((token, (*layer)?)));
         layers
             .try_for_each(|(token, layer)| self.world.accounts_in(token)?.layers.end(layer, stage))
-    }
-
-    /// All that a call has paid in a token, or else in coins.
-    fn list_credits(
-        &mut self,
-        token: Option<Address>,
-        unstaged: &Credits,
-        layer: Option<u64>,
-    ) -> Result<Vec<(Address, Amount)>> {
-        let (mut credits, layers) = (unstaged.clone(), &mut self.world.accounts_in(token)?.layers);
-        layer.into_iter().try_for_each(|it| layers.list(it, &mut credits))?;
-        Ok(credits.merged().to_vec())
     }
 
     fn fail(

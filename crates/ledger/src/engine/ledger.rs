@@ -8,7 +8,7 @@ use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, Rules, Tokens,
 use crate::runtime::events::EventLog;
 use crate::runtime::modules::Modules;
 use crate::runtime::nest::Payments;
-use crate::world::layers::Payees;
+use crate::world::layers::{Paid, Payees};
 
 /// Makes states from blocks. It holds no state of its own, so it serves every fork.
 #[derive(Clone)]
@@ -39,8 +39,8 @@ pub struct Landing {
     pub contract: Address,
     /// What the sender attached for it.
     pub value: Amount,
-    /// What it paid to each account, in the order of their addresses.
-    pub credits: Vec<(Address, Amount)>,
+    /// What it paid to each account.
+    pub credits: Paid,
     /// In place of those, if contracts that called each other have paid anything: all that, in order.
     pub payments: Vec<Payments>,
     /// The tokens that the sender attached.
@@ -58,8 +58,8 @@ pub struct TokenPayments {
     pub token: Address,
     /// The contract.
     pub payer: Address,
-    /// What it paid or minted to each account, in the order of their addresses.
-    pub credits: Vec<(Address, Amount)>,
+    /// What it paid or minted to each account.
+    pub credits: Paid,
     /// If it was a callee, the same for each call of it, with that call's memo.
     pub by_call: Vec<Payments>,
     /// How much of that it minted.

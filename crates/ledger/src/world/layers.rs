@@ -7,6 +7,7 @@
 //! Each credit leaves the tree exactly once, by the sweep or by `take`.
 
 mod credits;
+mod paid;
 mod payees;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount};
 
 pub(crate) use self::credits::Credits;
+pub use self::paid::Paid;
 pub(crate) use self::payees::Payees;
 use crate::world::table::{Table, decode, numbered, plain_row};
 use crate::{Fault, Result};

@@ -273,7 +273,7 @@ fn a_payout_in_a_token_shows_in_that_history_alone() {
         }];
         let attached = Some(Tokens { token: contract, amount: Amount(5) });
         let (credits, (value, payments, more_events)) =
-            (vec![(account(9), Amount(3))], Default::default());
+            ([(account(9), Amount(3))].into_iter().collect(), Default::default());
         rig.land(Landing {
             call,
             contract,
@@ -398,7 +398,7 @@ fn no_history_passes_over_unknown_blocks_from_either_side() {
 
 #[test]
 fn a_payout_that_is_entered_in_slices_has_every_row_whole() {
-    pay_out(LARGE_CREDITS as u32 - 1);
+    pay_out(payouts::LARGE_CREDITS as u32 - 1);
 }
 
 #[test]

@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use marrowgate_types::{Address, Amount};
 
-use super::{Credits, Layers, NO_LAYER, parse_key};
+use super::paid::{Paid, in_layer};
+use super::{Credits, Layers, NO_LAYER};
 use crate::Result;
 use crate::world::table::{decode, numbered};
 
@@ -68,8 +69,27 @@ impl Layers {
             .unwrap_or_default()
     }
 
+    /// All that a call has paid, which adds up to `total`: its `unstaged` credits, and those of its staged `layer`.
+    pub(crate) fn paid(
+        &mut self,
+        unstaged: &Credits,
+        layer: Option<u64>,
+        total: Amount,
+    ) -> Result<Paid> {
+        let (mut credits, mut rest) = (unstaged.clone(), None);
+        if let Some(number) = layer {
+            let count = self.rows.get(number.to_be_bytes())?.ok_or(NO_LAYER)?.credits;
+            if count > Paid::MOST_LISTED as u64 {
+                rest = Some((self.credits.clone(), number));
+            } else {
+                self.list(number, &mut credits)?;
+            }
+        }
+        Ok(Paid { at_hand: credits.merged().to_vec(), layer: rest, total })
+    }
+
     /// Adds the credits of a staged layer to `credits`.
-    pub(crate) fn list(&mut self, number: u64, credits: &mut Credits) -> Result<()> {
+    fn list(&mut self, number: u64, credits: &mut Credits) -> Result<()> {
         let mut payees = self.take_notes(number);
         payees.sort_unstable();
         payees.dedup();
@@ -83,14 +103,8 @@ impl Layers {
             }
             return Ok(());
         }
-        for entry in self.credits.range(&[], &[]) {
-            let (key, value) = entry?;
-            let (to, layer) = parse_key(&key)?;
-            if layer == number.to_be_bytes() {
-                credits.add(to, decode(&value.bytes)?);
-            }
-        }
-        Ok(())
+        in_layer(&self.credits, number)
+            .try_for_each(|it| it.map(|(to, amount)| credits.add(to, amount)))
     }
 }
 
@@ -129,5 +143,24 @@ mod tests {
         let spoil = |layers: &mut Layers| layers.credits.insert(b"unreadable", vec![1]).unwrap();
         assert_eq!(listed([true; 2], spoil).unwrap(), right);
         assert!(listed([false; 2], spoil).is_err());
+    }
+
+    #[test]
+    fn a_large_layer_is_read_as_it_is_listed_and_merged_with_the_unstaged_credits() {
+        let (store, count) = (Store::in_memory(), Paid::MOST_LISTED as u32 + 1);
+        let account =
+            |number: u32| Address(<[u8; 32]>::try_from(number.to_be_bytes().repeat(8)).unwrap());
+        let credits = |numbers: &mut dyn Iterator<Item = u32>| {
+            let mut credits = Credits::default();
+            numbers.for_each(|it| credits.add(account(it), Amount(1)));
+            credits
+        };
+        let mut layers = Layers::new(<_>::default(), store.tree(), store.tree());
+        layers.stage(None, credits(&mut (0..9)), false).unwrap();
+        let layer = layers.stage(None, credits(&mut (1..=count)), false).unwrap();
+        let unstaged = credits(&mut [0, 5, count + 1].into_iter());
+        let paid = layers.paid(&unstaged, Some(layer), Amount::ZERO).unwrap();
+        let due = (0..count + 2).map(|it| (account(it), Amount(1 + u128::from(it == 5))));
+        assert!(paid.listed().is_none() && paid.iter().map(Result::unwrap).eq(due));
     }
 }
