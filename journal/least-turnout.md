@@ -21,7 +21,8 @@ None of these was measured. They are judged by the smallest cases.
 | half of the roll, up to 10 | a cooperative of 20 would need 10, which is above a usual turnout |
 | **a quarter of the roll, from 3 to 10** | chosen. Nine officers who are members could still read a tenth vote, if they also close the ballot in time |
 
-The first version asked for all votes by own keys on a roll of under 3. Then one member's new key would have denied a cooperative of three every secret result. So if all have voted, a majority of own keys is enough.
+The first version asked for all votes by own keys on a roll of under 3. Then one member's new key would have denied a cooperative of three every secret result.
+The second asked for a majority of own keys once all had voted. A test then showed that two lost phones among four members [ended all secret ballots](bugs/lost-phones-end-all-secret-ballots.md). Now a ballot in which all have voted is not withheld. The older stop at half of the votes still applies, and there the trustees can ask each member.
 
 ## Which keys are the board's
 
@@ -32,4 +33,4 @@ An account keeps its address through `replace-key`, so the contract must ask the
 | A new mark on each key that the board gave | exact, but blind to every replacement before rules 7 |
 | **Whether the board has ever approved a replacement for the account** | chosen. Accounts have recorded that since rules 5. It also counts a replacement to which the member objected, which errs towards a refusal |
 
-A board that claims accounts with the links which it printed looks like the members. No record of the chain can tell them apart. The result does not yet say how many accounts were claimed just before the vote.
+A board that claims accounts with the links which it printed looks like the members. No record of the chain can tell them apart. Keys that it puts in the register before the record date [count as members' own too](bugs/board-rekeys-before-opening-and-reads-a-vote.md). The result does not yet say how many accounts were claimed just before the vote.

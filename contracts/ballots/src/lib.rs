@@ -15,8 +15,8 @@ mod secret;
 mod slates;
 mod votes;
 
+use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
-use marrowgate_sdk::{caller_was_rekeyed, moved_deadline};
 use marrowgate_treasury_types::{
     Ballot, BallotAction, BallotDetails, BallotResult, BallotRules, Basis, CastVote, Count,
     Decision, Digest, Fate, LastVote, MAX_CHOICES, MAX_ID_BYTES, MAX_QUESTION_BYTES, MAX_REPLACED,
@@ -220,9 +220,6 @@ mod methods {
         let poll = Poll::for_vote(&ballot);
         let row = votes::record(&poll.roll(&ballot), Vec::new(), Replaces::Named(replaces));
         secret::keep((&ballot, poll.number), poll.seats_and_choices(), &row, vote);
-        if context().caller != row.0 || caller_was_rekeyed() {
-            secret::REPLACED.insert(&(poll.number, row.0), &());
-        }
     }
 
     /// A trustee's message towards a meeting's key. Posting it again changes nothing.

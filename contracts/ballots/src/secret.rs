@@ -7,7 +7,7 @@ use marrowgate_ballot::opening::{Arithmetic, Part, shares_hold, totals_hold};
 use marrowgate_ballot::vote::MAX_CHOICES;
 use marrowgate_ballot::{MAX_TOTAL, ONE, Term, Word, factor_of};
 use marrowgate_sdk::prelude::*;
-use marrowgate_sdk::{VoteTerms, origin, ristretto_sum, vote_check};
+use marrowgate_sdk::{VoteTerms, caller_was_rekeyed, origin, ristretto_sum, vote_check};
 use marrowgate_treasury_types::{
     CastVote, Digest, MAX_PAGE, Meeting, Opening, SEALED_PREFIX, SealedTally, SecretBallot,
     vote_context,
@@ -27,7 +27,10 @@ const CAST: Map<(u32, Address), Cast> = Map::new(b'&');
 const SET_ASIDE: Map<((u32, Address), Depth), Cast> = Map::new(b'<');
 /// The rows for which another key has voted than the one in the roll, or an account whose key the board may have.
 #[collection]
-pub(crate) const REPLACED: Map<(u32, Address), ()> = Map::new(b',');
+const REPLACED: Map<(u32, Address), ()> = Map::new(b',');
+/// Those of them for which such an account has voted. A vote that comes back does not clear that.
+#[collection]
+const REKEYED: Map<(u32, Address), ()> = Map::new(b'^');
 #[collection]
 pub(crate) const SEALED: Map<String, SealedTally> = Map::new(SEALED_PREFIX);
 /// By a ballot's id and a trustee's index.
@@ -88,10 +91,14 @@ pub(crate) fn keep(
     // With the identity as a first point, the proofs hold for any member's row.
     let is_sealed = vote.as_chunks::<64>().0.iter().all(|it| it[..32] != [0; 32]);
     require!(is_sealed, "this vote is sealed with no randomness");
-    CAST.insert(
-        &(ballot.1, row.0),
-        &(CastVote { tracker, shares: row.1.shares, held_height }, vote),
-    );
+    let (key, is_rekeyed) = ((ballot.1, row.0), caller_was_rekeyed());
+    if is_rekeyed {
+        REKEYED.insert(&key, &());
+    }
+    if is_rekeyed || marrowgate_sdk::context().caller != row.0 {
+        REPLACED.insert(&key, &());
+    }
+    CAST.insert(&key, &(CastVote { tracker, shares: row.1.shares, held_height }, vote));
 }
 
 /// Removes a row's vote, which does not count.
@@ -111,7 +118,7 @@ pub(crate) fn set_aside(row: (u32, Address), depth: Depth) {
 pub(crate) fn bring_back(row: (u32, Address), depth: Depth, is_by_rolls_key: bool) {
     if let Some(cast) = SET_ASIDE.get(&(row, depth)) {
         CAST.insert(&row, &cast);
-        if is_by_rolls_key {
+        if is_by_rolls_key && !REKEYED.contains(&row) {
             REPLACED.remove(&row);
         }
     }

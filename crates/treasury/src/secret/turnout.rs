@@ -11,15 +11,10 @@ use crate::{BallotResult, BallotRules, Count, Tally};
 pub enum Withheld {
     #[error("it has missed its quorum, so its totals would decide nothing")]
     NoQuorum,
-    #[error("only {own} voted with their own keys, and it takes {least} to keep each vote secret")]
+    #[error(
+        "only {own} voted with their own keys, and it takes {least} or the whole roll to keep each vote secret"
+    )]
     TooFew { own: u64, least: u64 },
-}
-
-/// How many must vote with their own keys: a quarter of the roll, but from 3 to 10. If all have voted, no
-/// more can, so a majority will do.
-fn least_votes(roll: Count, turnout: Count) -> u64 {
-    let least = (roll.members / 4).clamp(3, 10);
-    if turnout.members < roll.members { least } else { least.min(roll.members / 2 + 1) }
 }
 
 fn has_quorum(rules: &BallotRules, roll: Count, turnout: Count) -> bool {
@@ -30,11 +25,13 @@ fn has_quorum(rules: &BallotRules, roll: Count, turnout: Count) -> bool {
 /// Why this tally of a ballot among `roll` must not be decrypted, if it must not.
 pub fn withheld(rules: &BallotRules, roll: Count, sealed: &SealedTally) -> Option<Withheld> {
     let (own, least) =
-        (sealed.turnout.members.saturating_sub(sealed.replaced), least_votes(roll, sealed.turnout));
+        (sealed.turnout.members.saturating_sub(sealed.replaced), (roll.members / 4).clamp(3, 10));
     if !has_quorum(rules, roll, sealed.turnout) {
         return Some(Withheld::NoQuorum);
     }
-    (own < least).then_some(Withheld::TooFew { own, least })
+    // If all have voted, holding it again could not help. Trustees still stop if half are by the board's keys.
+    (own < least && sealed.turnout.members < roll.members)
+        .then_some(Withheld::TooFew { own, least })
 }
 
 /// Whether a decrypted ballot could have ended otherwise, had the votes by the board's keys been other ones or
@@ -78,7 +75,7 @@ mod tests {
             |votes, replaced| withheld(&BY_MEMBER, count(3), &sealed(&[votes], replaced));
         assert_eq!(
             [of_three(3, 1), of_three(3, 2), of_three(2, 0)].map(|it| it.is_some()),
-            [false, true, true]
+            [false, false, true]
         );
         let rules = BallotRules { quorum: Quorum::Members(5), ..BY_MEMBER };
         let found = [4, 5].map(|votes| withheld(&rules, count(9), &sealed(&[votes], 0)));

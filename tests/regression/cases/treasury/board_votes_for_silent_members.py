@@ -27,7 +27,8 @@ for id in () if CONTROL else ("ben", "cy", "di", "ed"):
 net.json(*ballot(treasury, "close", "mill"))
 net.json(*ballot(treasury, "tally", "mill"))
 for key, _ in trustees:
-    net.run("trustee", "decrypt", treasury, "--id", "mill", key=key)
+    said = net.run("trustee", "decrypt", treasury, "--id", "mill", key=key)
+    assert not said.returncode or "--affected-votes" in said.stderr
 shown = net.run(*ballot(treasury, "show", "mill")).stdout
 print(shown)
 verdict(
