@@ -475,6 +475,14 @@ pub enum Verdict {
     Unknown(Problem),
 }
 
+impl Verdict {
+    /// Whether it says what the chain's blocks hold, and so is wrong if a restart has discarded them.
+    pub fn rests_on_blocks(&self) -> bool {
+        use crate::ErrorCode::{Expired, NonceUsed};
+        matches!(self, Self::Known | Self::Refused(Problem { code: NonceUsed | Expired, .. }))
+    }
+}
+
 /// The verdict on one transaction.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SubmittedTransaction {

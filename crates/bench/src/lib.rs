@@ -259,14 +259,14 @@ pub async fn run(
 
     let start_at = Timestamp(scenario.start_at_s.unwrap_or(0).saturating_mul(1_000));
     sleep(Duration::from_millis(start_at.ms_since(now()))).await;
-    let prepared = client.status().await?.final_height;
+    let (timeline, prepared) = client.status().await.map(|it| (it.timeline, it.final_height))?;
     let roster = Roster::call(&clients, prepared, &scenario, &*news).await?;
     let cues = Cues { client, operator: &operator, origin: &origin };
     let met = (!part.is_whole()).then(|| cues.meet(part, genesis.params.block_time_ms, &*news));
     let met = OptionFuture::from(met).await.transpose()?;
     let prepared = met.map_or(prepared, |(height, _)| height);
     let nodes: Vec<_> = clients.iter().map(|it| it.clone().with_patience(Duration::ZERO)).collect();
-    let streams = watch::connect(&nodes, prepared).await;
+    let streams = watch::connect(&nodes, timeline, prepared).await;
     let (height, began) = match met {
         Some(met) => met,
         None => (client.status().await?.final_height, now()),
@@ -284,6 +284,7 @@ pub async fn run(
         .into(),
         start: Instant::now() - Duration::from_millis(now().ms_since(began)),
         first_height: prepared,
+        timeline,
         moments: tokio::sync::watch::Sender::new([Moment::Start].into()),
         announced: tokio::sync::watch::Sender::new((height, 0)),
         entered: tokio::sync::watch::Sender::new(height),

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use marrowgate_client::{Client, Error, Signer};
-use marrowgate_types::{Genesis, Height};
+use marrowgate_types::{Genesis, Height, Timeline};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -52,6 +52,7 @@ pub(super) struct Run {
     pub(super) start: Instant,
     /// The last height before the load.
     pub(super) first_height: Height,
+    pub(super) timeline: Timeline,
     pub(super) moments: watch::Sender<BTreeSet<Moment>>,
     /// The highest final height that any node has announced, and the first node to do so.
     pub(super) announced: watch::Sender<(Height, usize)>,

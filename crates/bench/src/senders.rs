@@ -79,7 +79,7 @@ async fn look(run: Arc<Run>, senders: usize, height: Height) {
 pub(super) async fn listen(run: Arc<Run>, senders: usize, mut after: Height) {
     let client = &run.senders[senders].client;
     let hear = async {
-        let mut events = client.allow_stale().block_events(after);
+        let mut events = client.allow_stale().block_events((run.timeline, after));
         loop {
             match events.next().await {
                 Ok(Event::Final(block)) => after = block.height,
@@ -89,7 +89,7 @@ pub(super) async fn listen(run: Arc<Run>, senders: usize, mut after: Height) {
                     // A node that has fetched the state has no events from before it.
                     let Ok(status) = client.status().await else { continue };
                     after = after.max(Height(status.first_height.0.saturating_sub(1)));
-                    events = client.allow_stale().block_events(after);
+                    events = client.allow_stale().block_events((run.timeline, after));
                 }
             }
             run.record.lock().heard[senders].entry(after).or_insert(run.now());

@@ -11,7 +11,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use marrowgate_client::api::{BlockOutcomes, Event, Level, Status};
 use marrowgate_client::{Client, Error, Events};
 use marrowgate_devnet::Role;
-use marrowgate_types::Height;
+use marrowgate_types::{Height, Timeline};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
@@ -30,9 +30,10 @@ const OBSERVER_PAUSE: Duration = Duration::from_millis(10);
 
 /// Opens each node's events before the clock starts, or the time that thousands of connections take
 /// would count as the nodes' lag. Each stream begins with the block at `height`, which they all have.
-pub(super) async fn connect(nodes: &[Client], height: Height) -> Vec<Events> {
+pub(super) async fn connect(nodes: &[Client], timeline: Timeline, height: Height) -> Vec<Events> {
     let open = |node: &Client| {
-        let mut events = node.allow_stale().block_events(Height(height.0.saturating_sub(1)));
+        let mut events =
+            node.allow_stale().block_events((timeline, Height(height.0.saturating_sub(1))));
         async move {
             drop(timeout(REQUEST_TIMEOUT, events.next()).await);
             events
@@ -134,7 +135,7 @@ async fn listen(
         });
         // A node that fetched the state has no blocks before it.
         after = after.max(Height(status.first_height.0.saturating_sub(1)));
-        events = run.nodes[node].allow_stale().block_events(after);
+        events = run.nodes[node].allow_stale().block_events((run.timeline, after));
         let run = run.clone();
         becoming_ready.spawn(async move {
             if !status.ready {

@@ -10,8 +10,8 @@ use std::time::Duration;
 use eventsource_stream::Eventsource;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use marrowgate_api::{Beat, ErrorCode, Event, EventId, Level, Problem, header};
-use marrowgate_types::Address;
+use marrowgate_api::{Beat, BlockSummary, ErrorCode, Event, EventId, Level, Problem, header};
+use marrowgate_types::{Address, Height, Timeline};
 use reqwest::Response;
 use reqwest::header::HeaderValue;
 use tokio::time::{sleep, timeout};
@@ -35,26 +35,50 @@ impl Events {
     }
 }
 
+/// Where a stream begins: after a block, after a height of a timeline, or after a bare height. That counts
+/// as one of the first timeline, and so is refused if a restart may have discarded its block.
+#[derive(Debug, Clone, Copy)]
+pub struct After(Timeline, EventId);
+
+impl From<BlockSummary> for After {
+    fn from(block: BlockSummary) -> Self {
+        Self(Timeline::FIRST, block.into())
+    }
+}
+
+impl From<(Timeline, Height)> for After {
+    fn from((timeline, height): (Timeline, Height)) -> Self {
+        Self(timeline, height.into())
+    }
+}
+
+impl From<Height> for After {
+    fn from(height: Height) -> Self {
+        (Timeline::FIRST, height).into()
+    }
+}
+
 impl Client {
-    /// The confirmed and final blocks above `after`. That is the last block that the caller has, or
-    /// its height. A bare height is refused if a restart may have discarded that block.
-    pub fn block_events(&self, after: impl Into<EventId>) -> Events {
+    /// The confirmed and final blocks above `after`. Keep the [status](Self::status)'s `timeline` with a height.
+    pub fn block_events(&self, after: impl Into<After>) -> Events {
         self.follow(after.into(), "&only=blocks".into())
     }
 
     /// The same, with the outcomes of each final block ahead of it.
-    pub fn events(&self, after: impl Into<EventId>) -> Events {
+    pub fn events(&self, after: impl Into<After>) -> Events {
         self.follow(after.into(), String::new())
     }
 
     /// The same, with only the outcomes of what `addresses` sent, were sent or were called for, and
     /// of the calls that may have paid them.
-    pub fn events_of(&self, addresses: &[Address], after: impl Into<EventId>) -> Events {
+    pub fn events_of(&self, addresses: &[Address], after: impl Into<After>) -> Events {
         let addresses: Vec<_> = addresses.iter().map(Address::to_string).collect();
         self.follow(after.into(), format!("&address={}", addresses.join(",")))
     }
 
-    fn follow(&self, after: EventId, filter: String) -> Events {
+    fn follow(&self, After(timeline, after): After, filter: String) -> Events {
+        let filter =
+            if timeline.is_first() { filter } else { format!("{filter}&timeline={timeline}") };
         let (client, held, due) = (self.clone(), Vec::new(), VecDeque::new());
         let backoff = self.backoff();
         let follower = Follower { client, filter, after, connection: None, held, due, backoff };

@@ -38,7 +38,7 @@ mod wait;
 pub use client::Client;
 pub use endpoint::origin_of;
 pub use error::{Error, Result};
-pub use events::Events;
+pub use events::{After, Events};
 pub use funds::most_fees;
 pub use marrowgate_api as api;
 pub use members::{BadLink, Invitation};

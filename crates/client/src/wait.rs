@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use marrowgate_api::{Event, EventId, Level, Outcome, TransactionInfo, TxStatus};
+use marrowgate_api::{Event, Level, Outcome, TransactionInfo, TxStatus};
 use marrowgate_types::{Transaction, TxId};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -74,8 +74,7 @@ impl<'a> Alarm<'a> {
     async fn set(client: &'a Client) -> Result<Self> {
         let node = client.node();
         let status = client.status().await?;
-        let events =
-            client.block_events(status.r#final.map_or(status.final_height.into(), EventId::from));
+        let events = client.block_events((status.timeline, status.final_height));
         Ok(Self { client, events, node })
     }
 

@@ -69,6 +69,13 @@ impl Entry {
         Some(Self::Status(value))
     }
 
+    pub(crate) fn rests_on_blocks(&self) -> bool {
+        match self {
+            Self::Status(status) => status["status"] != "pending",
+            Self::Verdict(it) => it.verdict.rests_on_blocks(),
+        }
+    }
+
     pub(crate) fn into_verdict(self) -> Option<SubmittedTransaction> {
         if let Self::Verdict(verdict) = self { Some(verdict) } else { None }
     }

@@ -57,9 +57,7 @@ impl Gateway {
         // From here on a node may have them, so no refusal but a node's is certain.
         let Told { entries, height, freshness } = self.send(terms, transactions).await?;
         // A list carries nobody's demands, so they are held against its reply.
-        let is_of_a_block =
-            |it: &Entry| matches!(it, Entry::Status(it) if it["status"] != "pending");
-        if !freshness.meets(demand) && entries.iter().any(is_of_a_block) {
+        if !freshness.meets(demand) && entries.iter().any(Entry::rests_on_blocks) {
             return Err(Refusal::as_of(&Problem::new(ErrorCode::InDoubt, ""), freshness));
         }
         let is_refused = |it: &Entry| it.problem().is_some_and(|it| tells_of_the_account(it.code));

@@ -269,7 +269,7 @@ impl Position {
             )));
         }
         let losses =
-            restarts[theirs.map_or(0, |at| at + 1)..].iter().filter(|it| it.sound.is_empty());
+            restarts[theirs.map_or(0, |at| at + 1)..].iter().filter(|it| it.declares_loss());
         match losses.map(|it| it.base.height).min() {
             Some(base) if base < height => Err(Refused::bad_request(format!(
                 "a restart may have discarded the blocks after {base}, so block {height} may not be \

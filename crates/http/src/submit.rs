@@ -5,7 +5,8 @@
 //! A request is refused whole only if it has stored nothing.
 //!
 //! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
-//! takes no call either: a vote, for one, could wait here past its deadline.
+//! takes no call either: a vote, for one, could wait here past its deadline. One that cannot meet a request's
+//! demands says nothing of what its blocks hold, since a restart may have discarded them.
 
 mod gather;
 mod rejudge;
@@ -42,7 +43,7 @@ use self::statuses::Held;
 pub(super) use self::turns::Turns;
 use self::verdict::{TxSummary, VERDICT_BYTES};
 use super::connections::OneShot;
-use super::freshness::not_ready;
+use super::freshness::{meet, not_ready};
 use super::held::Hold;
 use super::queues::TooLate;
 use super::reply::{Encoding, Refused, Reply, ReplyPermit, binary, json, json_text};
@@ -172,6 +173,12 @@ pub(super) async fn submit(
         offered = Box::pin(api.room_queue.retry((offered, Offered::is_busy), wait, attempt)).await;
     }
     let Offered { mut verdicts, doubt } = offered;
+    if verdicts.iter().any(|it| it.verdict.rests_on_blocks())
+        && let Err(unmet) = meet(&api, demand, asked.1).await
+    {
+        let of_blocks = verdicts.iter_mut().filter(|it| it.verdict.rests_on_blocks());
+        of_blocks.for_each(|it| it.verdict = statuses::in_doubt(unmet.clone()));
+    }
     let least_holders = verdicts.iter().filter_map(|one| one.holders).min();
     verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
     drop(payload);

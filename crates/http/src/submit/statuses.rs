@@ -174,10 +174,10 @@ impl<'a> Held<'a> {
     }
 }
 
-fn in_doubt(why: Refused) -> Verdict {
+pub(super) fn in_doubt(why: Refused) -> Verdict {
     let message = format!(
-        "the node has taken the transaction, so it may take effect: send the same bytes again. It \
-         has no status to give, because {}",
+        "the transaction may take effect: send the same bytes again. The node has no status to \
+         give, because {}",
         why.into_problem()
     );
     Verdict::Unknown(Problem::new(ErrorCode::InDoubt, message).retry_after_ms(RETRY_AFTER_MS))
