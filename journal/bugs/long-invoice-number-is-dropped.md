@@ -12,6 +12,8 @@ next invoice it says that the same reference was paid already. With --control th
 
 **Tried and undone.** The console's own ending is now longer than any reference can be. But counting 16 digits as part of the reference broke every link with a reference that 0.4.0 had made ([F1895](old-link-cannot-be-paid.md)).
 
-**Why it stays open.** 0.4.0 ends its links with any 16 hex digits, so it can make this very link for the reference "INV". No rule can read both rightly. Keeping the digits when none is a letter would give a wrong reference to one old code in 1,845, and printed codes cannot be changed. A shop's own link can: `INV%2F2027010900000001` keeps its whole reference.
+**Fix.** No rule can read both rightly, since 0.4.0 can make this very link for the reference "INV". The console now keeps an ending of 16 decimal digits.
+
+**Cost.** One old code in 1,845 has no letter in its ending, and is now paid with that ending after its reference. It is still paid once. A shop's own ending of 16 hexadecimal digits with a letter is still dropped, unless its slash is written `%2F`.
 
 **Test.** [`console/long_invoice_number_is_dropped`](../../tests/regression/cases/console/long_invoice_number_is_dropped.py).
