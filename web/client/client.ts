@@ -10,7 +10,7 @@ import type { SigningKey } from "./key.ts";
 import { Nodes } from "./nodes.ts";
 import { type Invited, PASS_MS, signPass } from "./pass.ts";
 import { type VerifiedBalance, verifyBalance } from "./proof.ts";
-import { orderedIn, randomWord, Signer } from "./transaction.ts";
+import { namesKeyTurn, orderedIn, randomWord, Signer } from "./transaction.ts";
 import { pause, Transport } from "./transport.ts";
 
 const APPROVAL_MS = 30 * 86_400_000;
@@ -301,9 +301,17 @@ export class Client {
 
   /**
    * Signs any action. An upgrade, a stop or an approval names what the confirmed state has now, so
-   * wait until a block holds it before you sign another about the same subject.
+   * wait until a block holds it before you sign another about the same subject. Some changes of keys
+   * name their key's turn.
    */
   async sign(signer: Signer<SigningKey>, action: api.Action): Promise<api.Transaction> {
+    if (namesKeyTurn(action) && signer.address !== signer.keyAddress) {
+      const { keys, turns, expires } = await this.at("confirmed").accountKeys(signer.address);
+      if (!turns) return signer.signAsync(action);
+      // The chain denies a key that is not the account's, whatever it names.
+      const turn = turns[keys.indexOf(signer.keyAddress)] ?? 0;
+      return signer.signAsync(action, expires, { basis: { turn, term: 0, version: 0 } });
+    }
     const contract = orderedIn(action);
     if (!contract) return signer.signAsync(action);
     const request = { query: { at: "confirmed" }, body: { sender: signer.address, action } };

@@ -175,6 +175,11 @@ export function orderedIn(action: Action): Address | null {
   }
 }
 
+/** Whether it is a change of keys that names its key's turn, from rules 7 on. */
+export function namesKeyTurn(action: Action): boolean {
+  return action.type === "keys" && !["claim", "drop", "object"].includes(action.change.type);
+}
+
 function pays(action: Action): boolean {
   const hasValue = action.type === "call" && BigInt(action.value) > 0n;
   return action.type === "transfer" || hasValue || !!tokensOf(action);
@@ -285,6 +290,11 @@ export class Signer<K extends SigningKey = Key> {
     this.#key = key;
     this.#salt = isSalted ? randomBetween(FIRST_SALT, 2 * FIRST_SALT) : null;
     this.#nonce = BigInt(whole(firstNonce ?? randomWord()));
+  }
+
+  /** The address of its key, which differs from its own if it signs for a member's account. */
+  get keyAddress(): Address {
+    return this.#key.address;
   }
 
   /** From now on it signs for a member's account that has its key among its keys. */

@@ -106,7 +106,8 @@ test("stopping another device freezes the account until both agree", async (t) =
   await own.press("Yes, add my device");
   await own.see("can now use your account");
   const signer = new Signer((await net.client.status()).chain, other).forAccount(own.account);
-  const send = (change: KeyChange) => net.client.send(signer.sign({ type: "keys", change }));
+  const send = async (change: KeyChange) =>
+    net.client.send(await net.client.sign(signer, { type: "keys", change }));
   await send({ type: "drop", key });
   await own.page.reload();
   await own.see("freezes the account");

@@ -22,6 +22,13 @@ pub struct AccountKeys {
     /// The keys that sign for it: none until it is claimed.
     #[schema(value_type = Vec<schema::Address>)]
     pub keys: Vec<Address>,
+    /// For each of those, the `turn` that it names in a change of keys. Null before rules 7.
+    #[serde(default)]
+    pub turns: Option<Vec<u32>>,
+    /// The `expires` to sign with that turn.
+    #[serde(default)]
+    #[schema(value_type = Option<schema::Number>)]
+    pub expires: Option<Timestamp>,
     /// The changes of those that wait. Any of the keys can object to them.
     pub waiting: Vec<WaitingChange>,
     /// How long such a change waits.

@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use marrowgate_api::{BasisRequest, ErrorCode, Level, OrderTerms};
+use marrowgate_api::{AccountKeys, BasisRequest, ErrorCode, Level, OrderTerms};
 use marrowgate_types::{
     Action, Address, Amount, Basis, Body, ChainId, Conditions, Nonce, Oversized,
 };
@@ -140,8 +140,21 @@ impl Client {
     }
 
     /// [`Signer::sign`] for any action. An [order](Action::is_order) names what the confirmed state has now, so
-    /// wait until a block holds it before you sign another about the same subject.
+    /// wait until a block holds it before you sign another about the same subject. Some changes of keys name their key's turn.
     pub async fn sign(&self, signer: &Signer, action: Action) -> Result<Transaction> {
+        if signer.account.is_some() && action.names_key_turn() {
+            let AccountKeys { keys, turns, expires, .. } =
+                self.at(Level::Confirmed).account_keys(signer.address(), None).await?;
+            let own = keys.iter().position(|&key| key == signer.key.address());
+            // The chain denies a key that is not the account's, whatever it names.
+            let turn = turns.map(|all| own.and_then(|at| all.get(at).copied()).unwrap_or(0));
+            return Ok(signer.sign_on(
+                turn.map(Basis::of_key),
+                signer.take_nonce(),
+                expires,
+                action,
+            )?);
+        }
         let Some(contract) = action.authority().filter(|_| action.is_order()) else {
             return Ok(signer.sign(action)?);
         };

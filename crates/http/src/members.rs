@@ -5,7 +5,7 @@ use marrowgate_api::{
     MotionSearch, OpenMotion, WaitingChange, schema,
 };
 use marrowgate_ledger::{Batch, Fate, MemberAccount};
-use marrowgate_types::{Address, Hash};
+use marrowgate_types::{Address, Hash, ORDER_LIFE_MS};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -43,6 +43,7 @@ pub(super) async fn keys(
             guardian,
             number,
             keys,
+            turns,
             waiting,
             delay_ms,
             has_objected,
@@ -63,6 +64,9 @@ pub(super) async fn keys(
             guardian,
             number,
             keys,
+            // It must also be brief enough for a node that is behind this one.
+            expires: turns.as_ref().map(|_| state.time().after_ms(ORDER_LIFE_MS / 2)),
+            turns,
             waiting: waiting.collect(),
             delay_ms,
             has_objected,

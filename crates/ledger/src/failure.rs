@@ -123,8 +123,9 @@ pub enum Cause {
     )]
     Overtaken,
     #[error(
-        "under this chain's rules an upgrade, a stop or an approval must name its basis and expire within an \
-         hour. Use the commands of this release, or sign the `basis` and `expires` that POST /v1/basis gives"
+        "under this chain's rules an upgrade, a stop, an approval or a change of keys must name its basis and expire \
+         within an hour. Use the commands of this release, or sign the `basis` and `expires` that POST /v1/basis gives, \
+         or for a change of keys the account's `turns` and `expires`"
     )]
     NoBasis,
     #[error(

@@ -234,8 +234,13 @@ impl Sandbox {
     /// [`Self::send`] for a member's account, signed by `key`.
     pub fn send_with_key(&mut self, account: Address, key: Address, action: Action) -> TxId {
         // A denied transaction uses no nonce, so only this tells it from the next try.
-        let (key, expires) = (Some(key), Some(Timestamp(u64::MAX - self.state.height().0)));
-        let body = Body { key, expires, ..self.transaction(account, action).body().clone() };
+        let mut expires = Timestamp(u64::MAX - self.state.height().0);
+        let basis = sound(self.state.key_basis(account, key, &action));
+        let mut body = self.transaction(account, action).body().clone();
+        if basis.is_some() {
+            (body.conditions.basis, expires) = (basis, self.clock.after_ms(ORDER_LIFE_MS));
+        }
+        let body = Body { key: Some(key), expires: Some(expires), ..body };
         self.submit(Transaction::new(body, Signature::ZERO).expect("it was within the limits"))
     }
 

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use marrowgate_treasury::{Basis, ImportPlan, Officers, Treasury, on};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, Conditions, Hash, MAX_INPUT_BYTES, Nonce, Rules,
-    SecretKey, Transaction, Units,
+    Action, Address, Amount, Body, Call, ChainId, Conditions, Hash, MAX_INPUT_BYTES, Nonce,
+    ORDER_LIFE_MS, Rules, SecretKey, Transaction, Units,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -69,7 +69,7 @@ fn signed(body: Body) -> Transaction {
     .expect("it is within the limits")
 }
 
-/// Has a new order name what the final state has. A retry keeps the basis that it had.
+/// Has a new order or change of keys name what the final state has. A retry keeps the basis that it had.
 fn with_basis(cluster: &Cluster, mut body: Body) -> Body {
     let state = cluster.audit.final_state();
     if body.action.is_order()
@@ -78,6 +78,12 @@ fn with_basis(cluster: &Cluster, mut body: Body) -> Body {
     {
         body.conditions.basis = Some(basis);
         body.expires = body.action.order_expiry(state.time(), true);
+    } else if let (Some(key), None) = (body.key, body.conditions.basis)
+        && let Some(basis) =
+            state.key_basis(body.sender, key, &body.action).expect("memory does not fail")
+    {
+        body.conditions.basis = Some(basis);
+        body.expires = Some(state.time().after_ms(ORDER_LIFE_MS));
     }
     body
 }

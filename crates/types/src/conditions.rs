@@ -21,10 +21,17 @@ pub struct Basis {
     pub version: u32,
 }
 
+impl Basis {
+    /// That of a change of an account's keys, by a key that has signed this many drops and objections for it.
+    pub fn of_key(turn: u32) -> Self {
+        Self { turn, term: 0, version: 0 }
+    }
+}
+
 /// A transaction fails unless these hold in the block that first holds it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Conditions {
-    /// Every order needs one, and no other action reads it.
+    /// Every order needs one, and so do some changes of keys. No other action reads it.
     pub basis: Option<Basis>,
     /// The most base units that it pays for a unit, beside any tip.
     pub max_price: Option<u64>,

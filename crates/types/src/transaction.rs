@@ -406,6 +406,12 @@ impl Action {
         )
     }
 
+    /// Whether it is a change of keys that names its key's [turn](crate::Basis::of_key) from rules 7 on.
+    pub fn names_key_turn(&self) -> bool {
+        use KeyChange::{Add, EndDispute, Keep, WithdrawObjection};
+        matches!(self, Action::Keys(Add { .. } | Keep { .. } | WithdrawObjection | EndDispute))
+    }
+
     /// The contract whose authority decides, if it is an order or the withdrawal of one.
     pub fn authority(&self) -> Option<Address> {
         match self {

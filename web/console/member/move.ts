@@ -29,7 +29,8 @@ export async function move(
   const signer = await sender.signer(key, member.account);
   const succeeds = async (change: KeyChange) => {
     const signal = AbortSignal.timeout(STEP_MS);
-    return !(await sender.send(signer.sign({ type: "keys", change }), { signal })).failure;
+    const signed = await sender.sign(signer, { type: "keys", change });
+    return !(await sender.send(signed, { signal })).failure;
   };
   const isMoved =
     note(next) &&

@@ -176,7 +176,9 @@ impl Story<'_> {
         if self.sender.as_member().is_some() {
             let account = self.chain.state().member_account(self.sender).unwrap();
             let own = account.and_then(|it| it.keys.first().copied());
-            body.key = Some(own.filter(|_| self.random.random_bool(0.8)).unwrap_or(self.key()));
+            let key = own.filter(|_| self.random.random_bool(0.8)).unwrap_or(self.key());
+            let basis = self.chain.state().key_basis(self.sender, key, &body.action).unwrap();
+            (body.key, body.conditions.basis) = (Some(key), basis.or(body.conditions.basis));
             // A denied transaction uses no nonce, so only this tells it from the next try.
             body.expires.get_or_insert(self.later(60_000));
         }

@@ -18,10 +18,14 @@ impl World {
         if let Action::Keys(KeyChange::Claim { inviter, .. }) = body.action {
             return self.invitation_denial(body.sender, inviter, now);
         }
+        // A frozen account pays for nothing, not even for a change that fails as late.
+        let is_late = self.lateness(body, now)?.is_some();
         let ring = self.keyring(body.sender, now)?.filter(|it| it.keys.contains(&key));
         Ok(match (ring, &body.action) {
             (None, _) => Some(Denial::NotAKey),
-            (Some(ring), Action::Keys(change)) if ring.is_defended_by(key, change) => None,
+            (Some(ring), Action::Keys(change)) if !is_late && ring.is_defended_by(key, change) => {
+                None
+            }
             (Some(ring), _) => ring.is_frozen().then_some(Denial::Frozen),
         })
     }
@@ -71,6 +75,9 @@ impl Block {
         let mut delay_ms = None;
         if let KeyChange::Claim { inviter, .. } = *change {
             delay_ms = self.world.guardians.batch(account, inviter)?.map(|it| it.delay_ms);
+        }
+        if let KeyChange::Drop { .. } | KeyChange::Object = change {
+            self.world.raise_key_turn(account, signer)?;
         }
         let ring = self.world.keyring_mut(account)?;
         let verdict = (self.procedures.change_keys)(ring, signer, change, now);

@@ -291,6 +291,9 @@ impl Block {
         if let Some(cause) = (self.procedures.orders.judge)(self, body)? {
             return Ok(Some(cause));
         }
+        if let Some(cause) = self.world.lateness(body, self.world.time)? {
+            return Ok(Some(cause));
+        }
         let Some(tokens) = body.action.tokens() else { return self.take_coins(body, bill) };
         if self.world.strands_tokens(&body.action)? {
             return Ok(Some(Cause::StrandsTokens));

@@ -94,5 +94,8 @@ pub(crate) fn migrate(
     if to.has_terms && !from.has_terms && world.height.0 > 0 {
         first_term::begin(world)?;
     }
+    if to.has_key_turns && !from.has_key_turns && world.height.0 > 0 {
+        world.begin_to_add_every_halt()?;
+    }
     world.commit().map(drop)
 }

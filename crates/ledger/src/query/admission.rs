@@ -202,6 +202,10 @@ impl Admission {
         let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction, now)? else {
             return Ok(Err(Refusal::NonceUsed { nonce: body.nonce }));
         };
+        let has_basis = body.conditions.basis.and(body.expires).is_some();
+        if !has_basis && self.world.key_basis((body.sender, body.key), &body.action)?.is_some() {
+            return Ok(Err(Refusal::NoBasis));
+        }
         // By the chain's time, since a wrong clock here must not deny a key that the chain accepts.
         if let Some(why) = self.world.denial(body, self.state.time())? {
             return Ok(Err(Refusal::Denied(why)));
@@ -216,7 +220,6 @@ impl Admission {
         {
             return Ok(Err(Refusal::OverMaxPrice(cause)));
         }
-        let has_basis = body.conditions.basis.and(body.expires).is_some();
         if rulebook.has_conditions && body.action.is_order() && !has_basis {
             return Ok(Err(Refusal::NoBasis));
         }

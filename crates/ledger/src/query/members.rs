@@ -1,6 +1,6 @@
 //! What a state says about members' accounts and their guardians.
 
-use marrowgate_types::{Address, Amount, Height, SponsorLimit};
+use marrowgate_types::{Action, Address, Amount, Basis, Height, SponsorLimit};
 
 use crate::world::guardians::{Batch, FeeAllowance};
 use crate::world::keyrings::WaitingChange;
@@ -15,6 +15,8 @@ pub struct MemberAccount {
     pub number: u32,
     /// The keys that sign for it: none until it is claimed.
     pub keys: Vec<Address>,
+    /// The turn of each, from rules 7 on.
+    pub turns: Option<Vec<u32>>,
     /// The changes of those that wait.
     pub waiting: Vec<WaitingChange>,
     /// How long such a change waits.
@@ -51,14 +53,18 @@ impl State {
         let (mut world, now) = (self.world(), self.time());
         let contract = world.contracts.rows(&tag).next().transpose()?.map(|(key, _)| Address(key));
         let mut ring = world.keyring(address, now)?.cloned().unwrap_or_default();
+        let delay_ms = ring.delay_ms();
         for change in ring.waiting.iter_mut().filter(|_| world.rulebook.has_disputes) {
-            change.due = world.facts.moved_deadline(change.due)?;
+            change.due = world.end_of_delay(change.due, delay_ms)?;
         }
         ring.waiting.sort_by_key(|it| it.due);
+        let turns = (world.rulebook.has_key_turns)
+            .then(|| ring.keys.iter().map(|&key| world.key_turn(address, key)).collect());
         Ok(Some(MemberAccount {
             guardian: contract.filter(|it| it.tag() == tag),
             number,
-            delay_ms: ring.delay_ms(),
+            delay_ms,
+            turns: turns.transpose()?,
             has_objected: ring.bars_the_board(),
             frozen_by: ring.parties().to_vec(),
             given_up_by: ring.former_parties().to_vec(),
@@ -68,6 +74,16 @@ impl State {
             sponsorship: world.sponsorship(address, now)?,
             sponsor_limit: world.sponsor_limit(address, now)?,
         }))
+    }
+
+    /// What `action` must name if `key` signs it for a member's `account` now, if it is such a change of keys.
+    pub fn key_basis(
+        &self,
+        account: Address,
+        key: Address,
+        action: &Action,
+    ) -> Result<Option<Basis>> {
+        self.world().key_basis((account, Some(key)), action)
     }
 
     /// How much of this member's fees their sponsor pays.

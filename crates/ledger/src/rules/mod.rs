@@ -83,6 +83,9 @@ pub(crate) struct Rulebook {
     pub(crate) dates_landings: bool,
     /// Whether contracts learn of a restart that [declares a loss](crate::engine::losses).
     pub(crate) records_losses: bool,
+    /// Whether a change of an account's keys names [its key's turn](crate::world::keyrings), and every halt is
+    /// added to its delay.
+    pub(crate) has_key_turns: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -113,6 +116,7 @@ const FIRST: Rulebook = Rulebook {
     has_conditions: false,
     dates_landings: false,
     records_losses: false,
+    has_key_turns: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -178,6 +182,7 @@ const SEVENTH: Rulebook = Rulebook {
     imports: 39,
     dates_landings: true,
     records_losses: true,
+    has_key_turns: true,
     ..SIXTH
 };
 

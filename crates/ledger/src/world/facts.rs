@@ -7,7 +7,7 @@ use marrowgate_types::{Address, Params, Timestamp, encode};
 
 const CONTRACT: u8 = 0;
 const HALT: u8 = 1;
-// Prefix 2 is that of `debts`, 8 that of `cancels`, 9 and 10 those of `lines`, and 11 that of `landings`.
+// Prefix 2 is that of `debts`, 8 that of `cancels`, 9 and 10 those of `lines`, 11 that of `landings`, and 12 that of `keyrings`.
 // Prefixes 16 to 19 are those of `changes`, 40 is that of `stakes`, and 41 is a second of `debts`.
 // Prefix 48 is that of `losses`.
 

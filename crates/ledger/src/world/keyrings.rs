@@ -5,6 +5,8 @@
 //! ends a wait: whoever reads the keys first [settles](World::keyring) the changes that are due.
 
 mod changes;
+mod delays;
+mod turns;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, Body, Height, SponsorLimit, Timestamp};
@@ -29,7 +31,7 @@ pub struct WaitingChange {
     pub dropped_by: Option<Address>,
     /// The key that is to go, or to come.
     pub key: Address,
-    /// When it takes effect, plus the length of each halt of the chain in which that falls.
+    /// When it takes effect, unless halts of the chain put that off.
     pub due: Timestamp,
 }
 
@@ -140,7 +142,8 @@ impl World {
 
     /// The position of the earliest of an account's waiting changes that has taken effect by `now`.
     fn next_due(&mut self, account: Address, now: Timestamp) -> Result<Option<usize>> {
-        let waiting = self.keyrings.get(account.0)?.map_or(&[][..], |it| &it.waiting);
+        let Some(ring) = self.keyrings.get(account.0)? else { return Ok(None) };
+        let (waiting, delay_ms) = (&ring.waiting, ring.delay_ms());
         let dues = Vec::from_iter(waiting.iter().map(|it| it.due).take_while(|&due| due <= now));
         let Some(&first) = dues.first() else { return Ok(None) };
         let under_rules_4 = match self.rulebook.has_disputes {
@@ -157,7 +160,7 @@ impl World {
         // A halt can move one deadline past the next.
         let mut moved = Vec::new();
         for (position, due) in dues.into_iter().enumerate().filter(|_| self.rulebook.has_disputes) {
-            moved.push((self.facts.moved_deadline(due)?, position));
+            moved.push((self.end_of_delay(due, delay_ms)?, position));
         }
         Ok(moved.into_iter().min().filter(|&(due, _)| due <= now).map(|(_, position)| position))
     }

@@ -1,5 +1,6 @@
 //! Members' accounts: claims, keys, sponsors and a board's orders.
 
+mod late;
 mod passkeys;
 mod thieves;
 
@@ -321,8 +322,8 @@ fn a_refund_gives_the_present_period_only_what_that_has_prepaid() {
 }
 
 #[test]
-fn a_removal_is_due_on_its_own_date_though_a_halt_has_moved_an_earlier_one() {
-    let mut coop = Coop::new();
+fn under_rules_6_a_removal_is_due_on_its_own_date_though_a_halt_has_moved_an_earlier_one() {
+    let mut coop = Coop::on(funded_under(Rules::SIXTH, Params::default()));
     coop.claim(1, key(1));
     for other in [key(2), key(3)] {
         succeeded(&coop.act(1, key(1), Action::Keys(KeyChange::Add { key: other })));

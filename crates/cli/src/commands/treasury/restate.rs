@@ -559,7 +559,7 @@ pub(super) async fn readmit(args: Readmit, global: &Global) -> anyhow::Result<()
     let address = address
         .or(left_with)
         .context("nothing was sent: it is unknown where they are paid, so give --address")?;
-    let member = Member { id: new_id.unwrap_or(id), address, shares };
+    let member = Member { id: new_id.map_or(id, |it| sheet::joined(&it)), address, shares };
     if let Some(present) = present {
         ensure!(
             present == member,

@@ -131,6 +131,8 @@ pub(crate) enum Counter {
     CancelsOf(Address, Hash),
     /// A signer's [`Self::Cancels`] when they last approved the upgrade, the stop or the motion of this name.
     CancelsBefore(Address, Hash),
+    /// The drops and objections that a key has signed for an account, from rules 7 on.
+    Defences(Address, Address),
 }
 
 impl Counter {

@@ -80,9 +80,13 @@ impl Town {
 
     fn by_member(&mut self, number: u8, action: Action, by_passkey: bool) -> Transaction {
         let is_claim = matches!(action, Action::Keys(KeyChange::Claim { .. }));
-        let expires = Some(self.chain.state().time().after_ms(DAY_MS));
-        let body =
+        let signer = if by_passkey { passkey(number).address() } else { key(number) };
+        let basis = self.chain.state().key_basis(self.account(number), signer, &action).unwrap();
+        let life_ms = basis.map_or(DAY_MS, |_| marrowgate_types::ORDER_LIFE_MS);
+        let expires = Some(self.chain.state().time().after_ms(life_ms));
+        let mut body =
             Body { expires, ..self.chain.transaction(self.account(number), action).body().clone() };
+        body.conditions.basis = basis.or(body.conditions.basis);
         if by_passkey && !is_claim {
             let key = passkey(number);
             return Body { key: Some(key.address()), ..body }.sign_by_passkey(&key).unwrap();
