@@ -58,6 +58,8 @@ export interface AccountKeys {
   delay_ms: Whole;
   /** If the request named an `inviter` whose invitation cannot claim the account, why not. */
   denial: Denial | null;
+  /** The `expires` to sign with that turn. */
+  expires?: Whole | null;
   /** The last 32 keys that it has lost, which it never takes again. */
   former_keys?: Address[];
   /** The keys whose dispute keeps it frozen. While there are any, it can send nothing. */
@@ -81,6 +83,8 @@ export interface AccountKeys {
   sponsor_limit?: string;
   /** The most fees that its sponsor would pay for it now. */
   sponsorship: Amount;
+  /** For each of those, the `turn` that it names in a change of keys. Null before rules 7. */
+  turns?: number[] | null;
   /** The changes of those that wait. Any of the keys can object to them. */
   waiting: WaitingChange[];
 }
