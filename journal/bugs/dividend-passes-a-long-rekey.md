@@ -8,4 +8,4 @@
 
 **Fix.** Under rules 7 the payout gives way to that call. The commands wait on any rules, and the check afterwards goes by the block of the landing, and finds payouts that have ended too. See [the decision](../when-a-change-takes-effect.md).
 
-**Test.** `members/dividend_passes_a_long_rekey`, on rules 6 and 7, and `crates/treasury/tests/model/overlaps.rs`.
+**Test.** `members/dividend_passes_a_long_rekey`, on rules 6 and 7, `members/waiting_dividend_passes_a_long_rekey`, and `crates/treasury/tests/model/overlaps.rs`.

@@ -105,7 +105,7 @@ mod replies {
     pub(crate) const TOKEN_BALANCE: Fields = fields(&["height", "token", "address", "balance"]);
     pub(crate) const KEYS: Fields = fields(&[
         "height", "guardian", "number", "keys", "waiting", "delay_ms", "has_objected", "frozen_by",
-        "given_up_by", "former_keys", "sponsorship", "sponsor_limit", "denial",
+        "given_up_by", "former_keys", "sponsorship", "sponsor_limit", "denial", "turns", "expires",
     ]);
     pub(crate) const CALLS: Fields = fields(&["height", "calls", "next"]);
     pub(crate) const NONCE: Fields = fields(&["height", "nonce"]);

@@ -492,6 +492,28 @@ fn money_and_votes_go_by_the_keys_that_the_board_has_landed() {
     }
 }
 
+/// A payout gives way to that change too, though it ends on the earlier module.
+#[test]
+fn so_do_they_after_a_move_in_the_middle_of_a_change() {
+    let founded = founded(Rules::SIXTH);
+    crate::seeds(0..12).into_par_iter().for_each(|seed| {
+        let mut town = Town::new(founded.clone(), seed);
+        let mut tell = || {
+            town.change(28);
+            town.block()?;
+            town.chain.sandbox.upgrade();
+            let order = town.dividends.pop().unwrap();
+            town.pay(&order, std::array::from_fn(|it| u128::from(shares(it)) * PER_SHARE));
+            while !town.open.is_empty() {
+                town.block()?;
+            }
+            Ok(())
+        };
+        let told = tell().and_then(|()| town.tell(seed));
+        told.unwrap_or_else(|(harm, story)| panic!("{story}\n{harm:?} in seed {seed}"));
+    });
+}
+
 #[test]
 fn the_stories_catch_each_fault_of_the_sixth_release() {
     use Harm::*;
