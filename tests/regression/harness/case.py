@@ -22,8 +22,9 @@ ROOT = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ["MARROWGATE"])
 CONTROL = "--control" in sys.argv
 RULES_5 = "--rules-5" in sys.argv
-RULES_6 = "--rules-6" in sys.argv
 """Release 0.5.0 makes each network's genesis, so that the binary under test runs a chain of rules 5."""
+RULES_6 = "--rules-6" in sys.argv
+"""The same with release 0.6.0 and rules 6."""
 WORK = Path(tempfile.mkdtemp())
 BEGAN = time.time()
 CHILDREN: list[subprocess.Popen[Any]] = []

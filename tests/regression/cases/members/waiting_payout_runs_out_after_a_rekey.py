@@ -1,10 +1,10 @@
 """An approved payout that waits behind another fails near its end, with its fee spent, if members got new
 keys meanwhile.
 
-The board approves new keys for 700 of 20,000 members, which is a long call. While that runs it approves a
-list, in which they have no row, and then a dividend, which waits for the list's end. The dividend begins,
-runs for its whole length, and fails with "it needs more than the units that were prepaid: raise `max_units`".
-Nobody is paid. With --control the new keys land before the payouts are approved.
+The board approves a list, and then a dividend, which waits for the list's end. Meanwhile it approves new keys
+for 300 of 6,000 members, who have no row in the list. If those land first, the dividend runs for its whole
+length and fails for want of units. If they do not, it pays the old keys.
+With --control the new keys land before the payouts are approved.
 
 Promise: docs/reference/treasury.md, a change of the register lapses no payment, "the register can go on
 changing", and the command "first prints the most that this can be". Other payments "wait" while a payout
@@ -20,10 +20,10 @@ from harness.case import CONTROL, RULES_6, say, verdict
 from harness.coop import file
 from harness.net import Net
 
-net, members = Net(block_time="600ms"), crowd(20_000)
+net, members = Net(block_time="600ms", sets=["block_units=1000", "max_live=10"]), crowd(6000)
 made = net.treasury(sheet(members))
 treasury = made["treasury"]
-rows = "".join(f"{it[0]},0.01\n" for it in members[700:])
+rows = "".join(f"{it[0]},0.01\n" for it in members[300:])
 pay = (
     "treasury",
     "pay",
@@ -32,12 +32,13 @@ pay = (
     "--id",
     "r",
     "--rows",
-    19_300,
+    5700,
     "--total",
-    193,
+    57,
 )
-keys = file("keys.csv", "member,new\n" + "".join(f"{it[0]},{someone(it[0])}\n" for it in members[:700]))
-rekey = ("treasury", "rekey", treasury, "--file", keys, "--rows", 700)
+keys = file("keys.csv", "member,new\n" + "".join(f"{it[0]},{someone(it[0])}\n" for it in members[:300]))
+rekey = ("treasury", "rekey", treasury, "--file", keys, "--rows", 300)
+net.json("contract", "unreserve", treasury)
 (ann, _), (bob, _) = net.board(treasury, 2, 2)
 words = (pay, ("treasury", "dividend", treasury, 600, "--id", "d27"), rekey)
 first, second, keying = (net.json(*it, key=ann)["proposal"] for it in words)
@@ -52,7 +53,7 @@ if not CONTROL:
     rekeyed = net.run(*rekeying, key=bob)
     assert rekeyed.returncode == 0 or (RULES_6 and "nothing was sent" in rekeyed.stderr)
 
-ended = net.ended(dividend)
+ended = net.ended(dividend, 180)
 say(
     "the dividend has",
     ended["status"],
@@ -60,6 +61,9 @@ say(
     ended["fee"],
     (ended.get("failure") or {}).get("message", ""),
 )
+is_astray = not CONTROL and rekeyed.returncode == 0 and net.balance(members[0][1]) > 0
 verdict(
-    ended["status"] != "succeeded", "an approved dividend ran out of units, and paid nobody", "it was paid"
+    ended["status"] != "succeeded" or is_astray,
+    "an approved dividend ran out of units, or paid the old keys",
+    "it was paid",
 )
