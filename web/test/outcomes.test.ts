@@ -31,7 +31,7 @@ async function prune({ page }: Visit, on: Devnet, forgotten: (id: string) => boo
   await page.route(/\/v1\/status/, (route) => route.fulfill({ json }));
   await page.route(
     ({ pathname }) => /^\/v1\/transactions\/\w+$/.test(pathname) && forgotten(pathname.slice(-64)),
-    (route) => route.fulfill({ status: 404, json: { error: { code: "not_found", message: "" } } }),
+    (route) => route.fulfill({ status: 404, json: { code: "not_found", message: "" } }),
   );
 }
 
