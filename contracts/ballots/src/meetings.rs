@@ -2,6 +2,7 @@
 //!
 //! It checks only their order and their sizes, and that all confirm the same. The trustees check the rest.
 
+use marrowgate_sdk::last_loss;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Digest, Meeting, Panel, Round};
 use treasury_core::panels::PANELS;
@@ -11,6 +12,18 @@ use crate::REGISTER;
 /// By meeting and round: each trustee's words.
 #[collection]
 const POSTS: Map<(String, u8), Vec<Vec<Digest>>> = Map::new(b'$');
+
+/// The timeline of the chain's last loss when a meeting's first trustee posted, if it had had one.
+#[collection]
+const BEGUN_AFTER: Map<String, [u8; 32]> = Map::new(b'~');
+
+/// Fails the call if the chain has lost blocks since the meeting began, which ends its key.
+pub(crate) fn require_current(id: &String) {
+    require!(
+        last_loss().is_none_or(|it| BEGUN_AFTER.get(id) == Some(it.timeline)),
+        "the chain has been restarted with a loss since this meeting began: the board must appoint new trustees"
+    );
+}
 
 pub(crate) fn find(id: &String) -> Option<Meeting> {
     let panel = PANELS.at(REGISTER.0).get(id)?;
@@ -48,6 +61,10 @@ pub(crate) fn post(id: String, round: Round, words: Vec<Digest>) {
         round != Round::Confirm || posts.iter().all(|it| it.is_empty() || *it == words),
         "another trustee has confirmed another key: the board must appoint trustees under a new id"
     );
+    let is_first = round == Round::Commit && posts.iter().all(Vec::is_empty);
+    if let Some(loss) = last_loss().filter(|_| is_first) {
+        BEGUN_AFTER.insert(&id, &loss.timeline);
+    }
     posts[index] = words;
     POSTS.insert(&(id, round as u8), posts);
 }

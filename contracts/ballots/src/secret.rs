@@ -61,6 +61,7 @@ pub(crate) fn prepare(opening: &Opening) -> SecretBallot {
     let (meeting, choices) = (meetings::of(&secrecy.meeting), opening.choices());
     let why = "the trustees have not made their key yet: each must run `trustee join` until it is";
     let confirmed = meeting.confirmation().or_fail(why);
+    meetings::require_current(&secrecy.meeting);
     require!(choices <= MAX_CHOICES.into(), "a secret ballot has at most {MAX_CHOICES} choices");
     require!(usize::from(rules.seats) <= choices, "there are more seats than choices");
     if rules.by_shares {
@@ -81,8 +82,9 @@ pub(crate) fn keep(
     row: &Seat,
     mut vote: Vec<u8>,
 ) {
-    let SecretBallot { key, context, .. } =
+    let SecretBallot { key, context, secrecy } =
         SECRETS.get(ballot.0).or_fail("this ballot is not secret");
+    meetings::require_current(&secrecy.meeting);
     let terms =
         VoteTerms { key, context: vote_context(&context, &row.0), choices: choices as u8, seats };
     require!(vote_check(&terms, &vote), "this is no valid vote of this member in this ballot");

@@ -81,23 +81,30 @@ impl Panel {
         0..self.trustees.into()
     }
 
+    fn read_one(&self, index: usize, words: &[Word]) -> Option<Committed> {
+        let (&[mail, r, z], polynomial) = words.split_first_chunk::<HEAD_WORDS>()?;
+        (polynomial.len() == self.threshold.into()).then_some(())?;
+        let polynomial = VerifiableSecretSharingCommitment::deserialize(polynomial).ok()?;
+        let proof = Signature::deserialize([r, z].as_flattened()).ok()?;
+        verify_proof_of_knowledge(self.id(index), &polynomial, &proof).ok()?;
+        let mail = point(&mail).filter(|it| !it.is_identity())?;
+        Some(Committed { mail, package: round1::Package::new(polynomial, proof) })
+    }
+
+    /// Whether any of these commitments was made for this panel. Some may be missing or false.
+    pub fn has_any(&self, commitments: &[Vec<Word>]) -> bool {
+        self.indexes().zip(commitments).any(|(index, words)| self.read_one(index, words).is_some())
+    }
+
     fn read(&self, commitments: &[Vec<Word>]) -> Result<Vec<Committed>> {
-        let read = |index: usize, words: &[Word]| {
-            let (&[mail, r, z], polynomial) = words.split_first_chunk::<HEAD_WORDS>()?;
-            (polynomial.len() == self.threshold.into()).then_some(())?;
-            let polynomial = VerifiableSecretSharingCommitment::deserialize(polynomial).ok()?;
-            let proof = Signature::deserialize([r, z].as_flattened()).ok()?;
-            verify_proof_of_knowledge(self.id(index), &polynomial, &proof).ok()?;
-            let mail = point(&mail).filter(|it| !it.is_identity())?;
-            Some(Committed { mail, package: round1::Package::new(polynomial, proof) })
-        };
         if commitments.len() != self.trustees.into()
             || !(2..=self.trustees).contains(&self.threshold)
         {
             return Err(BadKeygen::Malformed);
         }
         let all = commitments.iter().enumerate();
-        all.map(|(index, words)| read(index, words).ok_or(BadKeygen::Commitment(index))).collect()
+        all.map(|(index, words)| self.read_one(index, words).ok_or(BadKeygen::Commitment(index)))
+            .collect()
     }
 
     /// The keys that every trustee's commitment leads to.

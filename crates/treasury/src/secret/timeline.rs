@@ -11,15 +11,14 @@ use super::trustee::bound;
 use super::{Meeting, Panel, Round, SecretError};
 use crate::{Digest, Reader};
 
-/// The one of these `timelines` on which the `commitments` were made, if they are complete and sound.
+/// The one of these `timelines` on which the first of the `commitments` was made, if there is any.
 pub(super) fn made_on(
     timelines: impl IntoIterator<Item = Timeline>,
     (chain, ballots): (ChainId, Address),
     panel: &Panel,
     commitments: &[Vec<Digest>],
 ) -> Option<Timeline> {
-    let holds =
-        |it: &Timeline| bound(it.signed_as(chain), ballots, panel).keys(commitments).is_ok();
+    let holds = |it: &Timeline| bound(it.signed_as(chain), ballots, panel).has_any(commitments);
     [Timeline::FIRST].into_iter().chain(timelines).find(holds)
 }
 
