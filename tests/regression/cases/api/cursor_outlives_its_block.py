@@ -34,6 +34,8 @@ if not CONTROL:
     net.restore(0, WORK / "backup")
 net.start(0, trust_disk=not CONTROL)
 assert net.ready(0, 60) == "ready", net.log(0, 5)
+if "hold" in net.json("treasury", "show", treasury):
+    net.json("treasury", "reconcile", treasury)
 dividend("autumn")
 wrong = set()
 for height in (0, reached + 5):
