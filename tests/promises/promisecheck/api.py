@@ -144,6 +144,7 @@ class Change(Struct):
     epoch: int
     change: dict[str, Any]
     first_height: int | None = None
+    declares_loss: bool = False
 
 
 class Chain(Struct):

@@ -128,6 +128,10 @@ class Model:
         """The proposal that each hash in a result has last stood for."""
         self.hashes: dict[Proposal, str] = {}
         self.halts: Halts = ()
+        self.on_hold: set[str] = set()
+        """The funds that a declared loss has put on hold. Nobody here reconciles one."""
+        self.stopped: set[str] = set()
+        """The payouts that were running then."""
         self.outputs: dict[str, str] = {}
         self.asked_while_waiting: dict[int, set[str]] = defaultdict(set)
         for info in (read.reply for read in record.all(Lookup) if read.reply):
@@ -190,6 +194,8 @@ class Model:
         if any("restart" in it.change and it.first_height == self.height for it in self.changes):
             self.turns.restart()
             self.withdraw_orders(None)
+        if any(it.declares_loss and it.first_height == self.height for it in self.changes):
+            self.hold_funds()
         transactions = [self.record.signed[outcome.id].transaction for outcome in archived.outcomes]
         self.cancels = {
             (transaction.sender, transaction.action.nonce)
@@ -233,6 +239,12 @@ class Model:
                 for place, id in enumerate(contract.in_order(), 1):
                     if id in asked:
                         self.places[id, self.height] = api.Waiting(place, contract.lock)
+
+    def hold_funds(self) -> None:
+        for fund in (it.fund for it in self.setup.treasuries):
+            if any(it.name == "hold" for it in self.interface(fund).methods):
+                self.on_hold.add(fund)
+                self.stopped.update(filter(None, [self.contracts[fund].lock]))
 
     def withdraw_orders(self, signer: str | None) -> None:
         """Ends the approvals of one signer, or of all. Only orders of rules 6 end so, and they have terms."""
@@ -403,8 +415,10 @@ class Model:
             self.reached["calls that waited"] += life.status == "pending"
             self.reached["longest line"] = max(self.reached["longest line"], len(contract.line))
             return
-        life.cancelled = (
-            outcome.status == "failed" and (transaction.sender, transaction.nonce) in self.cancels
+        if id in self.stopped and outcome.status != "failed":
+            self.depart(APPROVALS, id, "went on after a restart that declared a loss")
+        life.cancelled = outcome.status == "failed" and (
+            (transaction.sender, transaction.nonce) in self.cancels or id in self.stopped
         )
         never_ran = life.cancelled and outcome.units == life.size_units
         if life.started is None and not never_ran:
@@ -420,15 +434,16 @@ class Model:
                 if had_waited:
                     self.reached[f"cancels in line by {'an officer' if is_officers else 'a stranger'}"] += 1
                 if contract.lock == id or (had_waited and is_officers):
-                    self.count_cancel(call, ahead[: ahead.index(id)] if had_waited else None)
+                    behind = ahead[: ahead.index(id)] if had_waited else None
+                    self.count_cancel(call, behind, is_stop=id in self.stopped)
             contract.lock = None if contract.lock == id else contract.lock
             self.land(life, call, outcome)
         self.locked.set(call.contract, self.height, contract.lock is not None)
 
-    def count_cancel(self, call: api.Call, ahead: list[str] | None) -> None:
+    def count_cancel(self, call: api.Call, ahead: list[str] | None, *, is_stop: bool) -> None:
         books = self.books_at(call.contract, self.height)
         books = replace(books, cancels=books.cancels + 1)
-        if self.has_fifth_rules():
+        if self.has_fifth_rules() and not is_stop:
             args = abi.decode_input(self.interface(call.contract), call.method, call.input)
             action = json.dumps(next(iter(args.values()))) if call.method.startswith("propose") else None
             if call.method.startswith("approve") and args["proposal"] in self.named:
@@ -492,6 +507,7 @@ class Model:
                 int(life.signed.transaction.nonce),
                 basis,
                 any(it.name == "fate" for it in self.interface(call.contract).methods),
+                call.contract in self.on_hold,
             )
             life.effect = run.effect(call.method, args)
 

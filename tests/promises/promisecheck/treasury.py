@@ -198,6 +198,7 @@ class Run:
     """The one that the call names, with its revision counted as here. Records of rules 3 have none."""
     has_fifth_modules: bool = True
     """Whether the contracts are later than those of 0.4.0."""
+    is_on_hold: bool = False
 
     def effect(self, method: str, args: Json) -> Effect:
         method = method.removesuffix("_on")
@@ -285,6 +286,8 @@ class Run:
         }
         action, record = json.loads(proposal.action), self.record(proposal)
         taken = acts[self.role](self.approved_by(proposal, frozenset()), action, record)
+        if self.is_on_hold and taken.what != REPEATED:
+            return self.refuse("refusals on hold")
         if self.lapsed_in_line(proposal) and taken.what not in (REPEATED, OTHER_TERMS, OVER):
             return Effect(APPROVALS, "approvals that lapsed in line")
         if self.is_signed_too_early(action, record) and taken.what not in (REPEATED, OTHER_TERMS, OVER):
