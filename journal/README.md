@@ -19,6 +19,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [fair-shares](fair-shares.md) | How are waits bounded so that no stranger can lengthen them? |
 | [time-after-a-halt](time-after-a-halt.md) | What time does a waiting call see after the chain has halted? |
 | [the-halt](the-halt.md) | How does a chain that one call has halted go on, under rules that cannot change? |
+| [stakes](stakes.md) | What keeps a stranger's tip from holding up a payout? |
 
 ## Fees, and the time that a block takes
 
@@ -112,6 +113,8 @@ An entry describes the project as it was when the entry was written. The [manual
 | [large-imports-in-the-console](large-imports-in-the-console.md) | How can a browser check and load a large import? |
 | [elections-on-a-phone](elections-on-a-phone.md) | How do elections, cash-outs and QR codes fit a phone? |
 | [least-turnout](least-turnout.md) | How few votes are too few for trustees to decrypt? |
+| [members-views](members-views.md) | How does a gateway show a contract's answer without showing other members? |
+| [crowd-of-open-pages](crowd-of-open-pages.md) | How do thousands of open pages leave room for a vote? |
 
 ## Clients and the API
 
@@ -130,6 +133,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [one-request-payments](one-request-payments.md) | How is a payment answered from its final block, and why do the clients still read the balance? |
 | [gateway](gateway.md) | How do members read their own accounts and nobody else's? |
 | [connections](connections.md) | How does the API serve more wallets than it has room for? |
+| [heights-and-timelines](heights-and-timelines.md) | Which timeline does a client follow after a restart? |
 
 ## Consensus
 
@@ -177,6 +181,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [overload](overload.md) | Why did overload outlast its cause, and what controls it now? |
 | [reaching-a-node](reaching-a-node.md) | What failed behind real tunnels, proxies and name servers? |
 | [operators](operators.md) | How can one node name the cause of another's slowness? |
+| [private-by-default](private-by-default.md) | How are homes, backups and peer ports closed without an operator's step? |
 
 ## State, history and versions
 
@@ -241,6 +246,7 @@ An entry describes the project as it was when the entry was written. The [manual
 | [timed-against-0.5.0](timed-against-0.5.0.md) | What do release builds gain and lose against 0.5.0 on one machine, when they run in turn? |
 | [runs-of-the-first-release](runs-of-the-first-release.md) | What were the figures of release 0.1.0, and their methods? |
 | [runs-of-later-releases](runs-of-later-releases.md) | What were those of 0.2.0 and 0.3.0? |
+| [brakes](brakes.md) | Which loops sustained themselves at the chain's limits, and which brakes outlasted their reason? |
 
 ## The code, and how it is checked
 
