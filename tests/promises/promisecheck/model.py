@@ -194,7 +194,8 @@ class Model:
         if any("restart" in it.change and it.first_height == self.height for it in self.changes):
             self.turns.restart()
             self.withdraw_orders(None)
-        if any(it.declares_loss and it.first_height == self.height for it in self.changes):
+        # The restart's own block declares the loss. The new epoch begins with the next.
+        if any(it.declares_loss and it.first_height == self.height + 1 for it in self.changes):
             self.hold_funds()
         transactions = [self.record.signed[outcome.id].transaction for outcome in archived.outcomes]
         self.cancels = {
