@@ -8,4 +8,4 @@
 
 **Fix.** Under rules 7 it is dated by its landing. On rules 6 `close` waits for the correction, and a long correction refuses shortly before a deadline. See [the decision](../when-a-change-takes-effect.md).
 
-**Test.** `members/late_correction_changes_an_ended_ballot`, on rules 6 and 7, and `crates/treasury/tests/model/overlaps.rs`.
+**Test.** `members/late_correction_changes_an_ended_ballot` and `members/correction_outlasts_a_deadline`, on rules 6 and 7, and `crates/treasury/tests/model/overlaps.rs`.

@@ -9,6 +9,7 @@ mod dividends;
 mod elections;
 mod fifth_rules;
 mod full_size;
+mod giving_way;
 mod guards;
 mod heritage;
 mod hold;

@@ -2,8 +2,8 @@
 keys meanwhile.
 
 The board approves a list, and then a dividend, which waits for the list's end. Meanwhile it approves new keys
-for 300 of 6,000 members, who have no row in the list. If those land first, the dividend runs for its whole
-length and fails for want of units. If they do not, it pays the old keys.
+for 700 of 20,000 members, who have no row in the list. The dividend begins, runs for its whole length, and
+fails with "it needs more than the units that were prepaid: raise `max_units`". Nobody is paid.
 With --control the new keys land before the payouts are approved.
 
 Promise: docs/reference/treasury.md, a change of the register lapses no payment, "the register can go on
@@ -20,10 +20,10 @@ from harness.case import CONTROL, RULES_6, say, verdict
 from harness.coop import file
 from harness.net import Net
 
-net, members = Net(block_time="600ms", sets=["block_units=1000", "max_live=10"]), crowd(6000)
+net, members = Net(block_time="2s"), crowd(20_000)
 made = net.treasury(sheet(members))
 treasury = made["treasury"]
-rows = "".join(f"{it[0]},0.01\n" for it in members[300:])
+rows = "".join(f"{it[0]},0.01\n" for it in members[700:])
 pay = (
     "treasury",
     "pay",
@@ -32,19 +32,18 @@ pay = (
     "--id",
     "r",
     "--rows",
-    5700,
+    19_300,
     "--total",
-    57,
+    193,
 )
-keys = file("keys.csv", "member,new\n" + "".join(f"{it[0]},{someone(it[0])}\n" for it in members[:300]))
-rekey = ("treasury", "rekey", treasury, "--file", keys, "--rows", 300)
-net.json("contract", "unreserve", treasury)
+keys = file("keys.csv", "member,new\n" + "".join(f"{it[0]},{someone(it[0])}\n" for it in members[:700]))
+rekey = ("treasury", "rekey", treasury, "--file", keys, "--rows", 700)
 (ann, _), (bob, _) = net.board(treasury, 2, 2)
 words = (pay, ("treasury", "dividend", treasury, 600, "--id", "d27"), rekey)
 first, second, keying = (net.json(*it, key=ann)["proposal"] for it in words)
 
 approve = ("treasury", "approve", treasury)
-rekeying = (*approve, keying, "--yes", "--despite-payout")
+rekeying = (*approve, keying, "--yes", "--despite-payout", "--tip", "0.000005")
 if CONTROL:
     net.json(*rekeying, key=bob)
 net.begin("running", *approve, first, "--tip", 0, key=bob)
@@ -52,8 +51,9 @@ dividend = net.begin("waiting", *approve, second, key=bob)
 if not CONTROL:
     rekeyed = net.run(*rekeying, key=bob)
     assert rekeyed.returncode == 0 or (RULES_6 and "nothing was sent" in rekeyed.stderr)
+    assert rekeyed.returncode or net.status(dividend) == "waiting", "the list ended too soon"
 
-ended = net.ended(dividend, 180)
+ended = net.ended(dividend)
 say(
     "the dividend has",
     ended["status"],
@@ -61,9 +61,6 @@ say(
     ended["fee"],
     (ended.get("failure") or {}).get("message", ""),
 )
-is_astray = not CONTROL and rekeyed.returncode == 0 and net.balance(members[0][1]) > 0
 verdict(
-    ended["status"] != "succeeded" or is_astray,
-    "an approved dividend ran out of units, or paid the old keys",
-    "it was paid",
+    ended["status"] != "succeeded", "an approved dividend ran out of units, and paid nobody", "it was paid"
 )
