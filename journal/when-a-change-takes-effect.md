@@ -43,6 +43,7 @@ A payout does not wait for a registrar's call, which can change no address.
 | | |
 | --- | --- |
 | The state | a row of about 60 bytes for each long call that succeeds, and one in the register for each approved change |
+| An approved change | 12 units more: 373 for one rekey, against 361 |
 | The modules | 4,691 bytes more for the register, 1,522 for the fund and 968 for the ballots |
 | A payout | waits for the board's running change. If it must wait for the fund, it prepays up to 720,000 units more, which come back |
 | A sheet with a row that changes nothing | one more short call, and a second plan |
@@ -55,3 +56,5 @@ Reusing the row that the vote had already read fixed it.
 ## The model
 
 `crates/treasury/tests/model/overlaps.rs` knows only whose each key is and what each person wants. On rules 6 it shows money astray, a failed cash-out, a passed cancel, a misjudged vote and a wrong result.
+On rules 7, 2,500 stories pass. Seed 242 first failed, on a vote that waited from the very block in which its key's correction landed. The ballots cannot order those two, take the vote, and strike it out at the tally.
+The model now allows that one tie, and still demands that the vote does not count.

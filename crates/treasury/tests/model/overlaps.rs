@@ -97,7 +97,8 @@ struct Town {
     chain: Chain,
     /// Each open call, with the keys that people were meant to have when it began.
     open: BTreeMap<TxId, (Wish, Option<[usize; PEOPLE]>)>,
-    held: BTreeSet<TxId>,
+    /// When a block first held each call.
+    held: BTreeMap<TxId, u64>,
     /// Which of their keys each person has in the register, and will have once the running change has landed.
     landed: [usize; PEOPLE],
     meant: [usize; PEOPLE],
@@ -152,7 +153,7 @@ impl Town {
             rng: ChaCha8Rng::seed_from_u64(seed),
             chain,
             open: BTreeMap::new(),
-            held: BTreeSet::new(),
+            held: BTreeMap::new(),
             landed: [0; PEOPLE],
             meant: [0; PEOPLE],
             denied: BTreeMap::new(),
@@ -352,7 +353,10 @@ impl Town {
         mut keys: Option<[usize; PEOPLE]>,
     ) -> Told {
         self.log.push(format!("{}: {wish:?} is {:?}", self.now_ms(), receipt.status));
-        let is_new = self.held.insert(receipt.id);
+        let is_new = !self.held.contains_key(&receipt.id);
+        if is_new {
+            self.held.insert(receipt.id, self.now_ms());
+        }
         let is_during_a_change = self.meant != self.landed;
         match &mut wish {
             Wish::Vote { person, nth, is_good, .. } if is_new => {
@@ -403,7 +407,11 @@ impl Town {
             }
             Wish::Vote { ballot, person, nth, choice, is_good } => {
                 self.polls[ballot].votes[person].extend(is_good.then_some((nth, choice)));
-                return self.require(is_done == is_good, Harm::VoteIsMisjudged, receipt);
+                // A block's calls share one time. So a vote that waits may be taken though its key was corrected away
+                // in the block that held it. It must still not count.
+                let is_tied = self.denied.get(&(person, nth)) == self.held.get(&receipt.id);
+                let is_right = is_done == is_good || is_done && is_tied;
+                return self.require(is_right, Harm::VoteIsMisjudged, receipt);
             }
             // The register may change under an opening, which then has not seen its roll.
             Wish::Open(ballot) => self.polls[ballot].is_open = is_done,
