@@ -160,7 +160,9 @@ def spare_units_go_to_the_highest_tip(model: Model) -> Evidence:
     A reserved treasury's come before any tip.
     Only a remainder that is too small for a step of its own may pass one that has no step there.
     One that touches many pages is ranked at a part of its tip that no client sees, so any may pass it.
+    From rules 7 on, in every second block one at a time may pass the tips by its stake, which is not checked.
     """
+    has_stakes = (model.setup.genesis.rules or 0) >= 7
     least = model.setup.genesis.params.step_units
     tips: dict[int, dict[str, tuple[bool, int]]] = defaultdict(dict)
     large: set[str] = set()
@@ -174,9 +176,17 @@ def spare_units_go_to_the_highest_tip(model: Model) -> Evidence:
     for height, live in tips.items():
         taken = model.blocks[height].block.continuations
         unsated = {id: tip for id, tip in live.items() if model.lives[id].ended != height and id not in large}
+        may_pass, staked = has_stakes and height % 2 == 0, None
         for step in (step for step in taken if step.units > least and step.computation in live):
             rivals = unsated if step.units >= 2 * least else [other.computation for other in taken]
             if passed := [id for id in rivals if unsated.get(id, (False, 0)) > live[step.computation]]:
+                if (
+                    may_pass
+                    and staked in (None, step.computation)
+                    and not any(unsated[id][0] for id in passed)
+                ):
+                    staked = None if model.lives[step.computation].ended == height else step.computation
+                    continue
                 yield f"block {height} gave {step.units} units to {step.computation}, ahead of {passed[0]}"
 
 
