@@ -109,3 +109,20 @@ fn a_call_that_the_board_waits_for_has_its_standing_but_never_passes_a_reserved_
         assert_eq!(chain.receipt(boards).unwrap().status, Status::Succeeded);
     }
 }
+
+#[test]
+fn among_equal_stakes_the_highest_tip_and_the_least_work_left_have_half_each() {
+    let mut chain = funded_under(Rules::SEVENTH, Params::default());
+    let contracts = puppets(&mut chain, 2, 0);
+    let calls = [(0, 2 * UNITS, 0), (1, 9 * UNITS, 1)].map(|(at, units, tip)| {
+        send(
+            &mut chain,
+            alice(),
+            tipped(capped(script().idle(UNITS).on(contracts[at]), units), tip),
+        )
+    });
+    for (blocks, status) in [(18, Status::Running), (4, Status::Succeeded)] {
+        (0..blocks).for_each(|_| _ = chain.block());
+        assert!(calls.iter().all(|&id| chain.receipt(id).unwrap().status == status));
+    }
+}

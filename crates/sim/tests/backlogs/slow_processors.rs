@@ -30,24 +30,38 @@ fn senders_do_not_wait_for_one_that_needs_most_of_each_slot() {
     assert!(10 * slow.longest_wait_ms <= 11 * usual.longest_wait_ms && slow.refused == 0);
 }
 
-#[test]
-fn blocks_shrink_until_one_that_cannot_carry_the_load_keeps_within_the_blocks_that_it_may_vouch_for()
- {
-    let mut setup = Setup::new(7, 0);
-    setup.settings.sync_gap_blocks = 24;
+/// Offers a needed laggard more than it can run, for so many `seconds`.
+fn outrun(setup: Setup, unit_ns: u64, seconds: u64) {
+    let reach = setup.settings.sync_gap_blocks.min(256);
     let mut crowd = Crowd::new(setup, 0);
     crowd.entrances = vec![0, 1, 2];
     crowd.cluster.partition([5, 6]);
-    crowd.cluster.nodes[SLOW].processor =
-        Processor { cores: 2, unit_ns: 1_600, ..Processor::default() };
-    let mut refused = 0;
-    for _ in 0..30 {
+    crowd.cluster.nodes[SLOW].processor = Processor { cores: 2, unit_ns, ..Processor::default() };
+    let (mut refused, mut farthest) = (0, 0);
+    for _ in 0..seconds / 2 {
         let record = crowd.offer(2_400, 2);
         assert!(record.blocks == record.slots && record.longest_wait_ms < 2_500, "{record:?}");
-        assert!(behind(&crowd) < 24);
-        refused += record.refused;
+        (refused, farthest) = (refused + record.refused, farthest.max(behind(&crowd)));
     }
-    assert!(refused > 0);
+    assert!(
+        refused > 0 && farthest < reach && behind(&crowd) <= reach * 5 / 8,
+        "{farthest}, {}",
+        behind(&crowd)
+    );
+}
+
+#[test]
+fn blocks_shrink_until_one_that_cannot_carry_the_load_stays_within_the_256_that_it_may_vouch_for() {
+    let mut setup = Setup::new(7, 0);
+    setup.params.block_time_ms = 250;
+    outrun(setup, 1_900, 120);
+}
+
+#[test]
+fn and_within_fewer_if_it_would_sync_to_a_state_sooner() {
+    let mut setup = Setup::new(7, 0);
+    setup.settings.sync_gap_blocks = 24;
+    outrun(setup, 1_600, 60);
 }
 
 fn behind(crowd: &Crowd) -> u64 {
