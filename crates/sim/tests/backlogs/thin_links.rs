@@ -155,6 +155,12 @@ fn blocks_and_finality_go_on_among_five_of_seven() {
     }
 }
 
+/// It falls over 32 blocks behind, and must not drop the batches that it was sent meanwhile.
+#[test]
+fn a_needed_one_that_is_far_behind_gets_no_batch_twice() {
+    assert_eq!(Story::of(55, Cause::EntrancesCutOff).fault(55), None);
+}
+
 #[test]
 fn the_producer_that_sets_the_pace_is_named_while_it_does() {
     let mut setup = Setup::new(4, 0);

@@ -30,6 +30,8 @@ use crate::limits::{
 
 /// For this many blocks a confirmed batch is remembered, so that a late copy is not proposed again.
 const REMEMBERED_BLOCKS: usize = 8;
+/// For this many a batch is kept in case a block names it.
+const RESERVE_BLOCKS: u64 = 32;
 /// A block has room for at least this many batches of calls to locked contracts.
 const WAITING_BATCHES: u64 = 8;
 
@@ -121,8 +123,9 @@ impl Batches {
             withholding: BTreeMap::new(),
             held_back: BTreeSet::new(),
             checked: Checked::default(),
-            fetched: Reserve::default(),
-            unchecked: Reserve::default(),
+            fetched: Reserve::new(RESERVE_BLOCKS),
+            // Their blocks are far ahead of this node's.
+            unchecked: Reserve::new(RESERVE_BLOCKS + MAX_VOUCHED as u64),
         }
     }
 
@@ -171,8 +174,7 @@ impl Batches {
     }
 
     pub(crate) fn keep_unchecked(&mut self, batch: &HeldBatch) {
-        // Its block is far ahead of this node's.
-        self.unchecked.add(batch, Height(self.height.0 + MAX_VOUCHED as u64));
+        self.unchecked.add(batch, self.height);
     }
 
     pub(crate) fn drop_unchecked(&mut self, hash: BatchHash) {

@@ -6,12 +6,13 @@ use marrowgate_types::{BatchHash, Height};
 
 use crate::HeldBatch;
 
-/// The oldest are dropped beyond this size, and after so many blocks.
+/// The oldest are dropped beyond this size.
 const MAX_BYTES: usize = 32 << 20;
-const LIFE_BLOCKS: u64 = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Reserve {
+    /// For how many of this node's blocks each is kept.
+    life_blocks: u64,
     batches: BTreeMap<BatchHash, HeldBatch>,
     /// Each with the confirmed height at its arrival.
     arrivals: VecDeque<(Height, BatchHash)>,
@@ -19,6 +20,10 @@ pub(super) struct Reserve {
 }
 
 impl Reserve {
+    pub(super) fn new(life_blocks: u64) -> Self {
+        Self { life_blocks, ..Self::default() }
+    }
+
     pub(super) fn get(&self, hash: BatchHash) -> Option<HeldBatch> {
         self.batches.get(&hash).cloned()
     }
@@ -36,10 +41,9 @@ impl Reserve {
     }
 
     pub(super) fn trim(&mut self, height: Height) {
-        while let Some((_, hash)) = self
-            .arrivals
-            .pop_front_if(|(since, _)| self.bytes > MAX_BYTES || since.0 + LIFE_BLOCKS < height.0)
-        {
+        while let Some((_, hash)) = self.arrivals.pop_front_if(|(since, _)| {
+            self.bytes > MAX_BYTES || since.0 + self.life_blocks < height.0
+        }) {
             self.remove(hash);
         }
     }
