@@ -409,7 +409,9 @@ impl Town {
                 self.polls[ballot].votes[person].extend(is_good.then_some((nth, choice)));
                 // A block's calls share one time. So a vote that waits may be taken though its key was corrected away
                 // in the block that held it. It must still not count.
-                let is_tied = self.denied.get(&(person, nth)) == self.held.get(&receipt.id);
+                let has_waited = self.held[&receipt.id] < now_ms;
+                let is_tied =
+                    has_waited && self.denied.get(&(person, nth)) == self.held.get(&receipt.id);
                 let is_right = is_done == is_good || is_done && is_tied;
                 return self.require(is_right, Harm::VoteIsMisjudged, receipt);
             }
