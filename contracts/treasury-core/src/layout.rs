@@ -98,7 +98,7 @@ pub const STAFF: Map<Address, Post> = Map::new(b'9');
 pub const CASH_OUT_OFFER: Value<(Option<CashOutTerms>, u32)> = Value::new(b'X');
 /// The timelines for whose loss the board has reconciled the treasury.
 #[collection]
-pub const RECONCILED: Map<[u8; 32], ()> = Map::new(b'~');
+pub const RECONCILED: Map<[u8; 32], ()> = Map::new(b';');
 /// The latest recovery that the officers have approved, and how many they have.
 #[collection]
 pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
