@@ -21,7 +21,7 @@ A call that joins a queue leaves its share of the block's effort unused ([F3285]
 | Calls that wait, 4 s after a pause of 8 s and 44 s later | 0.6.0 | Rules 7 |
 | --- | --- | --- |
 | Own cores, with the third option | 35,635, then 31,435 | 32,443, then 0 |
-| Shared cores | 38,036, then 146,078 | 37,153, then 0; and **36,465, then 44,726** |
+| Shared cores | 38,036, then 146,078; and 32,392, then 103,242 | 37,153, then 0; and **36,465, then 44,726** |
 
 In the run that failed, the producer's count stood still for up to 12 s at a time. A queue still shrinks only by its own share, here about 1,500 votes a block.
 The cost is work ahead of the slot, of at most the effort that the new calls left. A block in which no call joins a queue does nothing new.
@@ -65,6 +65,7 @@ A node now holds an eighth of a block of one sender's large and dear calls. That
 | Ordinary calls parked; worst p99 | 0.6.0 | With the fixes |
 | --- | --- | --- |
 | No list, own cores | | 0; 2.24 s |
+| No list, shared cores | 0; 9.8 s | 0; 3.3 s |
 | Own cores, with only the queues' fix | | 35,874; 4.9 s |
 | Own cores | 77,898; 22.0 s | 0; 2.99 s |
 | Shared cores | 24,175; 19.2 s | 0; **5.0 s**, and **4,298; 16.0 s** |
