@@ -1,7 +1,7 @@
 """One guardian's accounts as `docs/reference/members.md` has them: keys, invitations and sponsor."""
 
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -35,6 +35,8 @@ class Account:
     invitations: dict[str, Json] = field(default_factory=dict)
     """The orders that invite it and are not void, by inviter."""
     invited_until: int = 0
+    turns: Counter[str | None] = field(default_factory=Counter)
+    """How many drops and objections each key has signed."""
 
     def keep(self, keys: frozenset[str]) -> None:
         self.former, self.keys = self.former | (self.keys - keys), keys
@@ -59,7 +61,8 @@ class Account:
 
 
 class Accounts:
-    def __init__(self, has_fifth_rules: bool = False) -> None:
+    def __init__(self, has_fifth_rules: bool = False, has_seventh_rules: bool = False) -> None:
+        self.has_seventh_rules = has_seventh_rules
         self.of: dict[str, Account] = defaultdict(partial(Account, has_fifth_rules))
         self.sponsor, self.allowance = "", 0
         self.approvals: dict[str, set[str]] = defaultdict(set)
@@ -71,7 +74,8 @@ class Accounts:
         for account in self.of.values():
             for change in list(account.waiting):
                 may_extend = account.has_fifth_rules or not change.is_extended
-                if halted_since is not None and halted_since <= change.due < time and may_extend:
+                counts = may_extend and (self.has_seventh_rules or change.due < time)
+                if halted_since is not None and halted_since <= change.due and counts:
                     change.due, change.is_extended = change.due + time - halted_since, True
                 if change.due <= time and change in account.waiting:
                     account.waiting.remove(change)
@@ -94,6 +98,9 @@ class Accounts:
     def change(self, transaction: api.Transaction, change: Json) -> bool:
         """Returns whether it succeeds."""
         account, key = self.of[transaction.sender], change.get("key")
+        if transaction.basis and transaction.basis.turn != account.turns[transaction.key]:
+            return False
+        account.turns[transaction.key] += change["type"] in ("drop", "object")
         match change["type"]:
             case "claim":
                 account.keys = frozenset({key})

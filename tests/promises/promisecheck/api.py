@@ -326,6 +326,7 @@ class DoubleVotes(Struct):
 class AccountKeys(Struct):
     height: int
     keys: list[str]
+    turns: list[int] | None = None
 
 
 class Page(Struct):

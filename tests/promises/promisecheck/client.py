@@ -224,10 +224,11 @@ class Client:
             self.add(rec.Simulated(node, asked, now(), call, reply))
         return reply
 
-    async def keys(self, node: int, account: str) -> None:
+    async def keys(self, node: int, account: str) -> api.AccountKeys | None:
         asked = now()
         if reply := await self.request(node, f"/v1/accounts/{account}/keys", api.AccountKeys):
             self.add(rec.KeysRead(node, asked, now(), account, reply))
+        return reply
 
     async def chain(self, node: int) -> api.Chain | None:
         asked = now()

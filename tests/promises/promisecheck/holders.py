@@ -17,6 +17,7 @@ ALLOWANCE_UNITS = 600
 """It runs out in the middle of an account's story."""
 DELAY_BLOCKS, INVITED_BLOCKS = 6, 40
 DAY_MS = 86_400_000
+CHANGE_LIFE_MS = 1_800_000
 FIRST_NUMBER = 1_000_000
 """Above any that the register gives out."""
 
@@ -55,6 +56,15 @@ class Holders:
         once = self.key(key.address)
         proof = {"inviter": inviter.address, "invitation": inviter.invite(once)}
         return once.sign(api.Keys({"type": "claim", **proof, "key": key.own_address}))
+
+    async def add(self, key: Signer, other: Signer) -> Signed:
+        """From rules 7 on it names its key's turn."""
+        sender, action = self.sender, api.Keys({"type": "add", "key": other.own_address})
+        ring = await sender.from_any(lambda node: sender.client.keys(node, key.address))
+        if ring.turns is None:
+            return key.sign(action)
+        turn = dict(zip(ring.keys, ring.turns, strict=True)).get(key.own_address, 0)
+        return key.sign(action, expires=sender.time_ms + CHANGE_LIFE_MS, basis=api.Basis(turn, 0, 0))
 
     def pay(self, key: Signer) -> Signed:
         memo = f"März {self.rng.getrandbits(32)}"
@@ -106,7 +116,7 @@ class Holders:
             return await self.order("take_back", inviter=inviter.address, members=list(members), to=to)
 
         both = (phone, rival)
-        added = [change(key, "add", tablet) for key in both]
+        added = [await self.add(key, tablet) for key in both]
         await race(
             *map(pay, both), *added, self.claim(inviter, self.key(accounts[1])), *await take_back(absent)
         )
@@ -117,7 +127,7 @@ class Holders:
             if self.rng.random() < 0.3:
                 await race(*(change(key, "object") for key in both))
             await self.pay_through_a_delay(*both)
-        await race(*(change(tablet, "add", key) for key in both))
+        await race(*[await self.add(tablet, key) for key in both])
         await race(*await self.order("replace_keys", member=active, key=heir.own_address))
         if self.rng.random() < 0.5:
             await race(change(tablet, "object"))

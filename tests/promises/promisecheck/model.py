@@ -103,7 +103,7 @@ class Model:
         self.losers: dict[str, Life] = {}
         """The large transactions that have lost their nonce, and paid for their size."""
         self.denied: dict[str, Life] = {}
-        self.accounts = Accounts(self.has_fifth_rules())
+        self.accounts = Accounts(self.has_fifth_rules(), (self.setup.genesis.rules or 0) >= 7)
         self.turns = Turns()
         self.upgrades: dict[str, Life] = {}
         """Those that have a basis."""
