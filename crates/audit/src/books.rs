@@ -22,7 +22,7 @@ use serde::Serialize;
 
 use super::Check;
 use super::dividends::{cancel_of, cash_out_of, view};
-use super::naming::Naming;
+use super::naming::{FormerHolders, Naming};
 use super::report::Findings;
 
 /// A treasury's books, and perhaps its members' totals for the same period, as they were printed.
@@ -53,6 +53,7 @@ pub struct Accounts {
     /// books have a member's id as it was when they were printed, which is no earlier than `height`.
     unconfirmed: Vec<(usize, Address, String)>,
     totals: Option<String>,
+    former_holders: FormerHolders,
     /// The fund's payments as of `height`.
     payments: Option<Vec<Booked>>,
     /// The time of the block at `height`, if that lies in the period's last second.
@@ -207,6 +208,7 @@ impl Accounts {
             rows,
             miscounted,
             misplaced: misplaced.map(|it| it.0),
+            former_holders: FormerHolders::among(totals.iter().flat_map(|it| printed_rows(it))),
             totals,
             payments: None,
             cut_at: None,
@@ -239,6 +241,7 @@ impl Accounts {
         found: &mut Findings,
     ) -> Result<()> {
         self.check_block(states, transactions, outcome, found)?;
+        self.former_holders.follow(after, self.fund);
         for receipt in outcome.receipts.iter().filter(|it| it.ended()) {
             self.memos.lock().remove(&receipt.id);
         }
@@ -468,8 +471,10 @@ impl Accounts {
 
     fn check_totals(&self, last: &State, found: &mut Findings) {
         let Some(printed) = &self.totals else { return };
-        let Some((totals, mut naming)) = self.totals_in(last).zip(Naming::of(last, self.fund))
-        else {
+        let named = |(totals, since)| {
+            Some((totals, Naming::of(last, self.fund, &self.former_holders, since)?))
+        };
+        let Some((totals, mut naming)) = self.totals_in(last).and_then(named) else {
             return found
                 .add(Check::Books, "the members' totals cannot be worked out from the replay");
         };
@@ -516,10 +521,11 @@ impl Accounts {
         }
     }
 
-    fn totals_in(&self, state: &State) -> Option<MemberTotals> {
+    /// The right totals, and the block of the last payment that they count.
+    fn totals_in(&self, state: &State) -> Option<(MemberTotals, Height)> {
         let payments =
             if self.cut_at.is_some() { self.payments.clone()? } else { self.payments_in(state)? };
-        let mut totals = MemberTotals::default();
+        let (mut totals, mut last) = (MemberTotals::default(), Height(0));
         for booked in totals::counted(payments, self.period) {
             let mut from = Some(None::<Address>);
             while let Some(first) = from {
@@ -533,7 +539,8 @@ impl Accounts {
                 from = page.next.map(Some);
             }
             totals.check(&booked).ok()?;
+            last = Height(booked.payment.height);
         }
-        Some(totals)
+        Some((totals, last))
     }
 }

@@ -1,5 +1,7 @@
 //! `marrowgate audit`.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -46,7 +48,10 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     // A signal must unwind, so that the folder is removed.
     let stopped = marrowgate_node::stop_signal()?;
     let parent = args.scratch.unwrap_or_else(std::env::temp_dir);
-    let scratch = tempfile::TempDir::with_prefix_in("marrowgate-audit-", &parent)
+    let scratch = tempfile::Builder::new()
+        .prefix("marrowgate-audit-")
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir_in(&parent)
         .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
     let mut progress = Progress::new();
     let show = move |done, total| progress.count("blocks replayed", done, total);

@@ -126,7 +126,6 @@ impl Place {
         let objects = Objects::open(path)?;
         let unpacked = Scratch::new_in(scratch)
             .map_err(|error| BackupError::Scratch(scratch.into(), error.to_string()))?;
-        crate::home::close_to_other_users(unpacked.path());
         let data = unpacked.path().into();
         Ok(Self {
             path: path.into(),

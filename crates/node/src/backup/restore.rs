@@ -17,7 +17,7 @@ use marrowgate_types::{Genesis, Height, Ranges};
 use super::continuous::catalog::{heights, number};
 use super::place::Place;
 use super::{BackupError, Result, check_user, snapshot};
-use crate::home::at;
+use crate::home::{at, close_to_other_users};
 use crate::{Home, HomeError, raise_open_file_limit};
 
 /// Lies in `data` while a restore writes there. No node starts on it until then.
@@ -83,6 +83,7 @@ pub(crate) fn restore_locked(
         return Err(BackupError::NoManifest { path: paths[at].clone(), last: plan.final_height() });
     }
 
+    close_to_other_users(home.path());
     let mark = home.data().join(RESTORE_MARK);
     replace_file(&mark, &[]).map_err(at(&mark))?;
     // It may tell of blocks that the home had lost, and is made again from those that it gets. The index
