@@ -12,8 +12,10 @@ next invoice it says that the same reference was paid already. With --control th
 
 **Tried and undone.** The console's own ending is now longer than any reference can be. But counting 16 digits as part of the reference broke every link with a reference that 0.4.0 had made ([F1895](old-link-cannot-be-paid.md)).
 
-**Fix.** No rule can read both rightly, since 0.4.0 can make this very link for the reference "INV". The console now keeps an ending of 16 decimal digits.
+**Tried next.** No rule can read both rightly, since 0.4.0 can make this very link for the reference "INV". Keeping only an ending of 16 decimal digits still dropped a shop's own ending with a letter in it.
 
-**Cost.** One old code in 1,845 has no letter in its ending, and is now paid with that ending after its reference. It is still paid once. A shop's own ending of 16 hexadecimal digits with a letter is still dropped, unless its slash is written `%2F`.
+**Fix.** A reference is taken whole. Only the console's own ending, which no reference can hold, is left out.
+
+**Cost.** A code of 0.4.0 is paid with its ending after its reference, and is refused if the two are too long together. It is still paid once.
 
 **Test.** [`console/long_invoice_number_is_dropped`](../../tests/regression/cases/console/long_invoice_number_is_dropped.py).

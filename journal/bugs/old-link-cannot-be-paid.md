@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [F1622](long-invoice-number-is-dropped.md) took 16 hex digits for the random ending of 0.4.0 only after an empty reference. That release put them after every reference.
 
-**Fix.** They are that ending after any reference. The cost is that F1622 is open again, since the two kinds of link can be the same text.
+**Tried and undone.** They counted as that ending after any reference. That opened F1622 again, since the two kinds of link can be the same text.
 
-**Test.** [`console/old_link_cannot_be_paid`](../../tests/regression/cases/console/old_link_cannot_be_paid.py).
+**Decision.** A payment with a wrong reference does more harm than an old code that must be printed again. So a reference is taken whole, [the upgrade notes](../../docs/upgrading.md) give the step, and this bug's test is gone.

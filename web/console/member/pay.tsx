@@ -31,7 +31,7 @@ function check([to = "", coins = "", ...parts]: Terms, decimals: number): string
   addressBytes(to);
   if (!fits(referenceIn(parts))) {
     throw new BadValue(
-      `the reference is too long: it may have ${MAX_MEMO_BYTES} plain letters or digits, and fewer of other kinds`,
+      `the reference is too long: it may have ${MAX_MEMO_BYTES} plain letters or digits, and fewer of other kinds. If a shop gave you this link, ask it for a new one`,
     );
   }
   const amount = parseCoins(coins, decimals);

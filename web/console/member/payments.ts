@@ -30,11 +30,7 @@ export const fits = (reference: string) => utf8ToBytes(reference).length <= MAX_
 /** The reference in the parts of a link that follow its amount. It may have slashes. */
 export function referenceIn(parts: string[]): string {
   const [first = "", ...rest] = parts.slice(0, parts.findLastIndex(Boolean) + 1);
-  const [ending, whole] = [rest.join("/"), [first, ...rest].join("/")];
-  // The codes that release 0.4.0 made are in print, and their occasion is any 16 hex digits. Only one in
-  // 1,845 has no letter, so such an ending is taken for a shop's number.
-  const isNumber = first !== "" && /^\d+$/.test(ending) && fits(whole);
-  return /^([\da-f]{16}|once-[\da-f]{28})$/.test(ending) && !isNumber ? first : whole;
+  return /^once-[\da-f]{28}$/.test(rest.join("/")) ? first : [first, ...rest].join("/");
 }
 
 export interface Bill {

@@ -1,6 +1,6 @@
-"""A link's reference loses its end if that is 16 digits after a slash, so the shop cannot tell who paid what.
+"""A link's reference loses its end if that is 16 hex digits after a slash, so the shop cannot tell who paid what.
 
-console.md says that a reference may have slashes. A shop numbers its invoices INV/2027010900000001 and so on.
+console.md says that a reference may have slashes. A shop numbers its invoices INV/2027010a00000001 and so on.
 The console takes the number for one of its own random occasions, and pays with the reference "INV". For the
 next invoice it says that the same reference was paid already. With --control the numbers have 15 digits.
 """
@@ -25,7 +25,7 @@ STEPS = """
 
 coop = Coop(settings=["chain.archive=true"])
 coop.do("dividend", 900, "--id", "dividend-2026")
-invoice = "INV/20270109000000" + ("" if CONTROL else "0")
+invoice = "INV/2027010a000000" + ("" if CONTROL else "0")
 link = coop.invite(1001)["links"][0]["link"]
 seen = as_member(coop.net, STEPS, link=link, shop=someone("shop"), invoice=invoice)
 say("the next invoice's page:", seen["next"])
