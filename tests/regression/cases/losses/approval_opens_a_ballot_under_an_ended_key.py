@@ -13,7 +13,7 @@ Cause: only `open` in crates/cli/src/commands/treasury/ballot.rs calls `Origin::
 """
 
 from harness.addresses import sheet
-from harness.case import CONTROL, verdict
+from harness.case import CONTROL, verdict, wait_for
 from harness.disks import roll_back, snapshot
 from harness.net import ballot
 from harness.operators import Operators
@@ -37,6 +37,7 @@ net.kill(0)
 roll_back(net, 0, files)
 net.start(0, trust_disk=True)
 assert net.ready(0, 60) == "ready", net.log(0, 6)
+wait_for(lambda: net.get("/v1/chain").get("changes"), what="the restart")
 assert [it.get("declares_loss", False) for it in net.get("/v1/chain")["changes"]] == [True]
 
 net.run(*(opening if CONTROL else ("treasury", "approve", treasury, proposal)), key=bob)
