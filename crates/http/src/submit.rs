@@ -224,6 +224,10 @@ async fn offer(
     let freshness = api.freshness();
     let doubt = freshness.doubt().map(|cause| not_ready(&cause));
     let unmet = freshness.require(demand, moment()).err().map(Refused::into_problem);
+    if api.node.view().is_leaving {
+        let cause = "this node has lost its seat, and the others may not admit it any longer";
+        checked.bar(api, &not_ready(cause), |_| true);
+    }
     if let Some(doubt) = &doubt {
         checked.bar(api, doubt, is_call);
     }

@@ -47,6 +47,8 @@ pub struct View {
     pub is_lagging: bool,
     /// Whether it has met damaged state, and has put off the stop after which it mends that.
     pub is_damaged: bool,
+    /// Whether it has lost its seat, and cannot tell that any node will go on admitting it.
+    pub is_leaving: bool,
     /// How many links lie between a producer and it. That is 0 unless it is a follower that is fed and ready.
     pub depth: usize,
     /// What it holds and lacks of the chain's history.

@@ -31,6 +31,8 @@ pub use vitals::{Strain, Vitals};
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The longest endpoint.
 pub const MAX_ENDPOINT_BYTES: usize = 255;
+/// A producer that has lost its seat is admitted for this long, to hand on what it has accepted.
+pub const LEAVER_GRACE_MS: u64 = 10_000;
 
 /// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
 pub type Endpoint = String;

@@ -20,6 +20,7 @@ impl Replica {
             lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.port.uptime_ms)),
             is_lagging: self.lag.is_lagging(),
             is_damaged: self.damage.is_some(),
+            is_leaving: self.is_leaving(),
             depth: self.position().path().len().saturating_sub(1),
             history: self.archive.report(self.readiness.is_ready()),
             producer: self.port.me.producer(),

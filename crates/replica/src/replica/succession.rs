@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{BlockRef, Certificate, Committees, Handover};
+use marrowgate_types::{BlockRef, Certificate, Committees, Handover, Timestamp};
+use marrowgate_wire::LEAVER_GRACE_MS;
 
 use super::stall::is_later;
 use super::{Replica, Role};
@@ -12,7 +13,7 @@ use crate::pool::Mempool;
 use crate::pool::inbox::Source;
 use crate::producer::Producer;
 use crate::succession::Condition;
-use crate::{Action, Activity, Halt, Peer, Place, Update};
+use crate::{Action, Activity, Halt, Peer, Place, Update, window_ms};
 
 impl Replica {
     pub(super) fn take_handovers(
@@ -163,6 +164,22 @@ impl Replica {
     pub(super) fn is_known_as(&self, peer: Peer) -> bool {
         let committees = &self.port.committees;
         committees.key(peer).is_some_and(|key| committees.peer(key) == peer)
+    }
+
+    /// A former producer knows that it is admitted only while it gets blocks from well after its grace.
+    pub(super) fn is_leaving(&self) -> bool {
+        let (key, latest) = (self.config.key.address(), self.port.committees.latest());
+        if latest.id_of(key).is_some() || !latest.roster().contains(&key) {
+            return false;
+        }
+        let epochs = self.chain.epochs().all().iter().rev();
+        let first_without = epochs.take_while(|it| it.committee.id_of(key).is_none()).last();
+        self.activity() != Activity::Current
+            || first_without.is_none_or(|epoch| {
+                let began = epoch.slots.next_start(Timestamp::ZERO);
+                let since_ms = self.chain.confirmed().state.time().ms_since(began);
+                since_ms < 2 * LEAVER_GRACE_MS + window_ms(&epoch.params)
+            })
     }
 
     fn change_role(&mut self) -> Result<(), Halt> {
