@@ -112,10 +112,13 @@ fn the_dividends_of_every_release_are_checked_under_its_own_rules_and_all_later_
 
 #[test]
 fn a_treasury_that_its_board_has_upgraded_to_this_release_is_still_checked() {
-    let (mut audited, treasury, dividend) = treasury_of(PRESENT - 1, Rules::SIXTH);
-    let [old, new] = [PRESENT - 1, PRESENT].map(|release| code(release, "register"));
-    pass(&mut audited, vec![upgrade(treasury.register, &old, &new), dividend]);
-    assert_eq!(audited.promises.dividends().len(), 1);
+    // The present register calls a host function of rules 7.
+    for (release, rules) in [(PRESENT - 1, Rules::FIFTH), (PRESENT, Rules::SEVENTH)] {
+        let (mut audited, treasury, dividend) = treasury_of(release - 1, rules);
+        let [old, new] = [release - 1, release].map(|it| code(it, "register"));
+        pass(&mut audited, vec![upgrade(treasury.register, &old, &new), dividend]);
+        assert_eq!(audited.promises.dividends().len(), 1, "{rules:?}");
+    }
 }
 
 #[test]
