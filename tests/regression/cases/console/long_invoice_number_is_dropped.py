@@ -1,4 +1,4 @@
-"""A link's reference loses its end if that is 16 hex digits after a slash, so the shop cannot tell who paid what.
+"""A link's reference loses an end of 16 hex digits after a slash, so the shop cannot tell who paid what.
 
 console.md says that a reference may have slashes. A shop numbers its invoices INV/2027010a00000001 and so on.
 The console takes the number for one of its own random occasions, and pays with the reference "INV". For the
