@@ -111,14 +111,12 @@ fn the_dividends_of_every_release_are_checked_under_its_own_rules_and_all_later_
 }
 
 #[test]
-fn a_treasury_that_its_board_has_upgraded_to_this_release_is_still_checked() {
-    // The present register calls a host function of rules 7.
-    for (release, rules) in [(PRESENT - 1, Rules::FIFTH), (PRESENT, Rules::SEVENTH)] {
-        let (mut audited, treasury, dividend) = treasury_of(release - 1, rules);
-        let [old, new] = [release - 1, release].map(|it| code(it, "register"));
-        pass(&mut audited, vec![upgrade(treasury.register, &old, &new), dividend]);
-        assert_eq!(audited.promises.dividends().len(), 1, "{rules:?}");
-    }
+fn a_treasury_that_its_board_has_upgraded_to_a_later_release_is_still_checked() {
+    // The present modules load only under rules 7, which put them in place of all earlier ones.
+    let (mut audited, treasury, dividend) = treasury_of(PRESENT - 2, Rules::FIFTH);
+    let [old, new] = [PRESENT - 2, PRESENT - 1].map(|release| code(release, "register"));
+    pass(&mut audited, vec![upgrade(treasury.register, &old, &new), dividend]);
+    assert_eq!(audited.promises.dividends().len(), 1);
 }
 
 #[test]
