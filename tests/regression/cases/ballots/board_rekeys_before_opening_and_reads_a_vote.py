@@ -26,8 +26,8 @@ for key, _ in trustees * 3:
 opening = ballot(coop.at, "open", "mill", "Sell the mill?", "--secret", "agm")
 if CONTROL:
     net.json(*opening)
-for id, (_, address) in zip((1005, 1006), boards, strict=True):
-    coop.do("rekey", id, address)
+for id, board in zip((1005, 1006), boards, strict=True):
+    coop.do("rekey", id, board[1])
 if not CONTROL:
     net.json(*opening)
 for key, _ in boards:
