@@ -9,3 +9,5 @@
 **Fix.** Data that 0.4.0 may have voted on must find its mark too. A container's upgrade looks just like that rollback, so it is exempt, and the runbook now also has the operator make the file `COPY`.
 
 **Test.** [`recovery/snapshot_from_before_the_upgrade_votes`](../../tests/regression/cases/recovery/snapshot_from_before_the_upgrade_votes.py).
+
+**A side effect.** A producer of 0.4.0 that was stopped before its first block may have no mark yet. That was so in 7 of 160 such starts, and in none of 400 after a block. The node then names the step, `--marks none`, and the cases wait for that block.

@@ -128,6 +128,9 @@ class Net:
             self.start(i)
         for i in range(self.count):
             assert self.ready(i, 60) == "ready", self.log(i)
+        if str(self.binary) == os.environ.get("MARROWGATE_FORMAT_4"):
+            # That release is ready before it has written the mark that an upgrade asks for.
+            until(lambda: self.height() > 0, 10)
 
     def join(self, seed: int, *settings: str, wrapper: Sequence[str] = ()) -> int:
         """Starts one more follower, whose only seed is that port, and gives its number."""
